@@ -21,7 +21,8 @@ deleted what was called `trash`, `spill` or `queries` there.
 
 **Cost.** Two small queries for each index of a backup, so the `--http` node must take queries.
 
-**Left.** Two clusters that were made by copying one's disks have the same uuids, so an explicit `--sql` that names the wrong one of them is not noticed.
+**Clones** have the same uuids (K22). So the command also keeps a query with a random mark open over `--sql`, and looks for it in `_cat/activity` over `--http`.
+`BackupTest.rowsComeFromNoClone` failed without that. A proxy stands for the clone there. A version without that list is not checked.
 
 **Attacked.** By reading, and by one backup and restore with `--http` alone. No way to act on another cluster was found. A copy is refused while any cluster runs in the
 folder that it came from, even a new one on other ports.

@@ -5,7 +5,7 @@
 | how it showed | cause | fix |
 | --- | --- | --- |
 | A shrunk index lost documents | Its sequence numbers repeat, and a page could end among them | A page is a range of numbers, believed only if the search had room to spare. That also covers a sort that leaves a hit out |
-| What `_delete_by_query` removed came back | It leaves no tombstone for a document that has yet to arrive | `SentPages` notes each page before it is written. `ImportCheck` reads its ids again, and deletes what is gone there and unchanged here |
+| What `_delete_by_query` removed came back | It leaves no tombstone for a document that has yet to arrive | `SentPages` notes [what it has written](211-import-deletes-what-it-never-wrote.md) of each page. `ImportCheck` reads its ids again, and deletes what is gone there and unchanged here |
 | A document that the copy already had could differ in silence, as after `external_gte` | Only counts were compared, and only at rest | Such documents are compared, and so are the ids. Each lasting difference is named |
 | Tombstones lapsed though the copy had failed | `gc_deletes` was reset before the comparison | It is reset once both sides agree |
 | A fifth sub-field called `keyword` matched nothing | Searches trust that name | It is mapped first. In a field that is full, a search of it gets 400 |
@@ -19,5 +19,14 @@ if an import were run after the writers had moved.
 
 **Cost.** OpenSearch gives each page's ids once more, and each source is parsed once more. Beside writers, or if the counts differ, every id of the copy is looked up too. None of that was timed.
 
-**Left.** A deleted document is visible until the next check, which comes after about half a million documents or at the end. Beside writers, a copy whose version is not below the source's is
-taken for the newer one. A document whose array of objects holds a nested field is rejected by name.
+## A `create` that met an outdated document
+
+A writer deleted a document by a query and created it again. The copy answered 409, since the import had just written the old one. That was then deleted, or kept for the newer because its version was higher.
+Now the check reads the source again after it has deleted, and writes what it finds over its own document or tombstone, on a condition that any writer's change breaks. It checks those writes in turn, and after three rounds names what still differs.
+`ImportTest.aCreateThatMetTheImportsOutdatedDocumentIsCopied` failed without that.
+
+A writer's own document is never replaced. Beside writers, one whose version is not below the source's may still be on its way there, and no reading of the two sides can tell. It is now named as `kept`.
+
+**Left.** A deleted document is visible until the next check, which comes after about half a million documents or at the end (`ImportTest.expectedToFail…`). The deletion found nothing in the copy, so only the source can tell of it,
+and it may come between any reading of the source and the write. To end that, the copy would have to refuse reads during the import, or log each query and run it on later writes. Neither was tried.
+A document whose array of objects holds a nested field is rejected by name.

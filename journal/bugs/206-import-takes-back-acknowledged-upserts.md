@@ -9,10 +9,8 @@ All got 2xx, and the import then deleted 980.
 Below wire level 8 an older node may still answer `noop`, so there the import deletes nothing and names the documents.
 It also compares again what it took back, and no longer takes its own tombstone for a writer's newer delete.
 
-**Tests.** `ImportTest.anUpsertThatChangesNothingIsNotTakenBack` and `import_takes_back_acknowledged_upserts.py`. The path below wire level 8, and the naming of a refused `create`, have none.
+**Tests.** `ImportTest.anUpsertThatChangesNothingIsNotTakenBack` and `import_takes_back_acknowledged_upserts.py`. The path below wire level 8 has none.
 
 **Not chosen.** To read the source again and put documents back: a confirmed one would be missing meanwhile, and for good if the import died then. To delete nothing would bring back bug 129.
 
 **Cost.** During an import, such an update is written and answers `updated`. It raises the version here and not in OpenSearch, which matters to writers that mix updates with external versions.
-
-**Left.** A `create` that gets 409 for a document which is then taken back is not confirmed, and is not in the copy. The import names it and exits with 1.

@@ -15,4 +15,7 @@ The developers had staged it, and a model's review of the known issues listed it
 
 **Cost.** A search whose pattern matches such an index gets 503. An empty `_meta` is no longer shown.
 
-**Left.** Tombstones come after that step, since their restore reads the index. A node of an earlier build ignores the mark.
+**Tombstones** first came after that step, since their restore read the index to leave out ids that had been written again. `SavedTombstones` learns those from the backup's own documents, for four bytes of memory a tombstone.
+`WholeCopiesTest.aRestoreThatStopsAtItsTombstonesLeavesNothingToRead` failed without it.
+
+**Left.** A node of an earlier build ignores the mark.

@@ -118,6 +118,29 @@ class BackupTest {
                 .contains("twin: 1 documents");
     }
 
+    /** The proxy shows what a clone does: the same indices, and other running queries. */
+    @Test
+    void rowsComeFromNoClone() throws IOException {
+        rest.put("/cloned", "{}").require();
+        try (var clone = new Interceptor(
+                rest,
+                (request, node) -> request.startsWith("GET /_cat/activity")
+                        ? fresh.rest(0).get(request.substring("GET ".length()))
+                        : node.get())) {
+            Program run = Program.run(
+                    Map.of(),
+                    Program.HOME.resolve("bin/cutline").toString(),
+                    "backup",
+                    "--http=" + clone.address(),
+                    "--sql=" + cluster.node(0).sql(),
+                    dir.resolve("backup").toString(),
+                    "cloned");
+
+            assertThat(run.output()).contains("a clone of the other");
+        }
+        assertThat(dir).isEmptyDirectory();
+    }
+
     @Test
     void aLongNameAndKeysThatCollideCross() throws IOException {
         String name = "n".repeat(255);

@@ -21,8 +21,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -193,6 +195,50 @@ class ImportTest {
         assertThat(copy.get("/resent/_settings").body()).doesNotContain("gc_deletes");
     }
 
+    @Test
+    void aCreateThatMetTheImportsOutdatedDocumentIsCopied() throws IOException {
+        List<Integer> statuses = new CopyOnWriteArrayList<>();
+        Program run = importAmidDeletes(
+                "recreated",
+                () -> List.of(source, copy)
+                        .forEach(side -> statuses.add(
+                                side.put("/recreated/_create/1", "{\"v\": 7}").status())));
+
+        assertThat(statuses).containsExactly(201, 409);
+        assertThat(copy.get("/recreated/_doc/1").json().at("/_source/v").asInt())
+                .isEqualTo(7);
+        run.require();
+    }
+
+    @Test
+    void aDocumentThatAWriterPutThereIsNotTakenBack() throws IOException {
+        fill("dual", 20);
+        Program.run(Map.of(), command("dual", "--prepare")).require();
+        copy.bulk(action("dual", 1, 100, false, false)).require();
+        AtomicBoolean isFirstPage = new AtomicBoolean(true);
+
+        Program run = importThrough("dual", body -> {
+            if (body.contains("range") && isFirstPage.getAndSet(false)) {
+                source.delete("/dual/_doc/1").require();
+            }
+        });
+
+        assertThat(copy.get("/dual/_doc/1").status()).isEqualTo(200);
+        assertThat(run.output()).contains("1 is only in the copy");
+        assertThat(run.exitCode()).isEqualTo(1);
+    }
+
+    /** The deletion found nothing in the copy, so only the source can tell of it, and that is asked after the page is written. */
+    @Test
+    void expectedToFailADocumentThatAQueryDeletedNeverShows() throws IOException {
+        List<Integer> statuses = new CopyOnWriteArrayList<>();
+        importAmidDeletes(
+                        "revenant",
+                        () -> statuses.add(copy.get("/revenant/_doc/3").status()))
+                .require();
+        assertThat(statuses).containsExactly(200);
+    }
+
     /**
      * Documents 1 to 3 are deleted while their page is under way, and 2 is written again.
      *
@@ -203,27 +249,34 @@ class ImportTest {
         Program.run(Map.of(), command(index, "--prepare")).require();
         AtomicBoolean isFirstPage = new AtomicBoolean(true);
         AtomicBoolean isFirstCheck = new AtomicBoolean(true);
+        return importThrough(index, body -> {
+            if (body.contains("range") && isFirstPage.getAndSet(false)) {
+                // This OpenSearch lacks the module that deletes by a query.
+                List.of(1, 2, 3)
+                        .forEach(
+                                id -> source.delete("/" + index + "/_doc/" + id).require());
+                copy.post(
+                                "/" + index + "/_delete_by_query",
+                                "{\"query\": {\"ids\": {\"values\": [\"1\", \"2\", \"3\"]}}}")
+                        .require();
+                List.of(source, copy)
+                        .forEach(side -> side.put("/" + index + "/_doc/2", "{\"v\": 100}")
+                                .require());
+            } else if (body.contains("\"ids\"") && isFirstCheck.getAndSet(false)) {
+                beforeTakingBack.run();
+            }
+        });
+    }
+
+    /** @param beforeAnswer is given the body of each request that the source has answered, before the import hears of that */
+    private Program importThrough(String index, Consumer<String> beforeAnswer) throws IOException {
         HttpServer proxy = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         proxy.createContext("/", exchange -> {
             try (exchange) {
                 String body = new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8);
                 RestClient.Response answer = source.send(
                         exchange.getRequestMethod(), exchange.getRequestURI().toString(), body);
-                if (body.contains("range") && isFirstPage.getAndSet(false)) {
-                    // This OpenSearch lacks the module that deletes by a query.
-                    List.of(1, 2, 3)
-                            .forEach(id ->
-                                    source.delete("/" + index + "/_doc/" + id).require());
-                    copy.post(
-                                    "/" + index + "/_delete_by_query",
-                                    "{\"query\": {\"ids\": {\"values\": [\"1\", \"2\", \"3\"]}}}")
-                            .require();
-                    List.of(source, copy)
-                            .forEach(side -> side.put("/" + index + "/_doc/2", "{\"v\": 100}")
-                                    .require());
-                } else if (body.contains("\"ids\"") && isFirstCheck.getAndSet(false)) {
-                    beforeTakingBack.run();
-                }
+                beforeAnswer.accept(body);
                 exchange.sendResponseHeaders(answer.status(), 0);
                 exchange.getResponseBody().write(answer.body().getBytes(StandardCharsets.UTF_8));
             }

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -21,6 +22,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whatever a cluster answers, it answers the same once it has been emptied, and restored from a backup or a snapshot. */
 class WholeCopiesTest {
@@ -140,7 +143,7 @@ class WholeCopiesTest {
         AtomicBoolean begun = new AtomicBoolean();
         try (var proxy = new Interceptor(
                 rest,
-                (request, node) -> request.equals("POST /_bulk") && begun.getAndSet(true)
+                (request, node) -> request.startsWith("POST /_bulk") && begun.getAndSet(true)
                         ? new RestClient.Response(403, "{}")
                         : node.get())) {
             assertThat(tool(proxy.address(), "restore", List.of()).exitCode()).isNotZero();
@@ -156,6 +159,71 @@ class WholeCopiesTest {
                 .allSatisfy(response -> assertThat(response.body()).contains("has only part of a backup"));
         assertThat(rest.get("/_cat/indices?h=index").body()).isEqualTo("half\n");
         assertBackupRestores(before);
+    }
+
+    @Test
+    void aRestoreThatStopsAtItsTombstonesLeavesNothingToRead() throws IOException {
+        send("PUT /buried", "{'settings': {'gc_deletes': '1h'}}");
+        send("PUT /buried/_doc/1", "{}");
+        send("DELETE /buried/_doc/1", "");
+        tool(cluster.node(0).http(), "backup", indices()).require();
+        empty();
+        try (var proxy = new Interceptor(
+                rest,
+                (request, node) ->
+                        request.startsWith("POST /_bulk") ? new RestClient.Response(403, "{}") : node.get())) {
+            assertThat(tool(proxy.address(), "restore", List.of()).exitCode()).isNotZero();
+        }
+
+        assertThat(rest.get("/buried/_count").status()).isEqualTo(503);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRestoreWritesToNoLaterIndexOfItsName(boolean isMadeAgain) throws IOException {
+        send(
+                "PUT /_index_template/logs",
+                "{'index_patterns': ['logs-*'], 'template': {'settings': {'number_of_replicas': 0}}}");
+        send("PUT /logs-1/_doc/1", "{}");
+        tool(cluster.node(0).http(), "backup", indices()).require();
+        empty();
+        try (var proxy = new Interceptor(rest, (request, node) -> {
+            if (request.startsWith("POST /_bulk")) {
+                send("DELETE /logs-1", "");
+                if (isMadeAgain) {
+                    send("PUT /logs-1", "{}");
+                }
+            }
+            return node.get();
+        })) {
+            assertThat(tool(proxy.address(), "restore", List.of()).exitCode()).isNotZero();
+        } finally {
+            send("DELETE /_index_template/logs", "");
+        }
+
+        assertThat(rest.get("/logs-1/_doc/1").status()).isEqualTo(404);
+        assertThat(rest.get("/logs-1").ok()).isEqualTo(isMadeAgain);
+    }
+
+    @Test
+    void aRestoreThatStartsAgainHasConfirmedNobodysWrite() throws IOException {
+        send("PUT /again", "{}");
+        send("PUT /again/_doc/1", "{'lines': 'none'}");
+        send("PUT /again/_mapping", "{'properties': {'lines': {'type': 'nested'}}}");
+        tool(cluster.node(0).http(), "backup", indices()).require();
+        empty();
+        List<Integer> statuses = new CopyOnWriteArrayList<>();
+        try (var proxy = new Interceptor(rest, (request, node) -> {
+            if (request.startsWith("DELETE /again")) {
+                statuses.add(rest.put("/again/_doc/live", "{}").status());
+            }
+            return node.get();
+        })) {
+            tool(proxy.address(), "restore", List.of()).require();
+        }
+
+        assertThat(statuses).containsExactly(503);
+        send("PUT /again/_doc/live", "{}");
     }
 
     private void assertBothCopiesAreWhole() throws IOException {

@@ -91,7 +91,12 @@ public final class DocumentEndpoints {
     private static String[] writeParams(String... more) {
         List<String> params = new ArrayList<>(List.of(more));
         params.addAll(List.of(
-                REFRESH, Conditions.IF_SEQ_NO, Conditions.IF_TERM, Conditions.VERSION, Conditions.VERSION_TYPE));
+                REFRESH,
+                RestoreKey.NAME,
+                Conditions.IF_SEQ_NO,
+                Conditions.IF_TERM,
+                Conditions.VERSION,
+                Conditions.VERSION_TYPE));
         return params.toArray(String[]::new);
     }
 

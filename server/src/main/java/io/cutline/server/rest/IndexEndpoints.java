@@ -43,9 +43,9 @@ public final class IndexEndpoints {
         Router admins = router.needing(Right.ADMIN);
         admins.add("PUT", "/{index}", this::create, "dry_run", "ignore_templates");
         readers.add("GET", "/{index}", request -> describe(request, "aliases", "mappings", "settings"));
-        admins.add("DELETE", "/{index}", this::delete, "ignore_unavailable");
+        admins.add("DELETE", "/{index}", this::delete, "ignore_unavailable", RestoreKey.NAME);
         readers.add("GET", "/{index}/_mapping", request -> describe(request, "mappings"));
-        admins.add("PUT POST", "/{index}/_mapping", this::putMapping);
+        admins.add("PUT POST", "/{index}/_mapping", this::putMapping, RestoreKey.NAME);
         readers.add("GET", "/{index}/_settings", request -> describe(request, "settings"));
         admins.add("PUT", "/{index}/_settings", this::putSettings, "force");
         admins.add("POST", "/{index}/_accept_data_loss", this::acceptDataLoss);
@@ -74,12 +74,15 @@ public final class IndexEndpoints {
         }
         admin.createIndex(name, index.settings(), index.mapping(), index.aliases())
                 .join();
-        return Reply.of(
-                200,
-                Json.object()
-                        .put("acknowledged", true)
-                        .put("shards_acknowledged", true)
-                        .put("index", name));
+        ObjectNode reply = Json.object()
+                .put("acknowledged", true)
+                .put("shards_acknowledged", true)
+                .put("index", name);
+        catalog.state()
+                .index(name)
+                .filter(made -> made.describeUnfinished().isPresent())
+                .ifPresent(made -> reply.put(RestoreKey.NAME, RestoreKey.of(made)));
+        return Reply.of(200, reply);
     }
 
     private Reply describe(Request request, String... parts) {
@@ -105,6 +108,9 @@ public final class IndexEndpoints {
 
     private Reply delete(Request request) {
         String name = request.segment("index");
+        if (RestoreKey.isIn(request)) {
+            RestoreKey.requireFits(request, named(request, Right.ADMIN));
+        }
         try {
             Optional<UUID> known = knownIndices.meantBy(name, request.client().requestReadNanos());
             namedCuts.findThoseOf(name).join();
@@ -132,6 +138,7 @@ public final class IndexEndpoints {
 
     private Reply putMapping(Request request) {
         IndexInfo index = named(request, Right.ADMIN);
+        RestoreKey.requireFits(request, index);
         admin.putMapping(index.name(), MappingJson.parse(request.json(), index.mapping()))
                 .join();
         return Reply.acknowledged();

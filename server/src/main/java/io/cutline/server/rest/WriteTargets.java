@@ -42,12 +42,14 @@ record WriteTargets(Catalog catalog, Documents documents, Admin admin) {
         try {
             index = documents.resolveForWrites(name).join();
         } catch (CompletionException e) {
-            if (!bringAbout(request, name, CutlineException.of(e).code(), mayCreate)) {
+            if (RestoreKey.isIn(request)
+                    || !bringAbout(request, name, CutlineException.of(e).code(), mayCreate)) {
                 throw e;
             }
             index = documents.resolveForWrites(name).join();
         }
         request.caller().requireBehind(name, Right.WRITE, index.name());
+        RestoreKey.requireMayWrite(request, index);
         return index;
     }
 

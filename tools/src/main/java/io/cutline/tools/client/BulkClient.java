@@ -41,7 +41,11 @@ public final class BulkClient {
 
     /** @param writes how many actions the NDJSON holds */
     public Reply send(String body, int writes) {
-        return send(rest -> rest.bulk(body), writes, response -> outcomes(response, writes));
+        return send("/_bulk", body, writes);
+    }
+
+    public Reply send(String path, String body, int writes) {
+        return send(rest -> rest.bulk(path, body), writes, response -> outcomes(response, writes));
     }
 
     /** Sends one document by itself. A bulk cannot carry a source that has line breaks. */

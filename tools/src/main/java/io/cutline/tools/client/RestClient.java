@@ -145,7 +145,11 @@ public final class RestClient {
     }
 
     public Response bulk(String ndjson) {
-        return send("POST", "/_bulk", "application/x-ndjson", ndjson);
+        return bulk("/_bulk", ndjson);
+    }
+
+    public Response bulk(String path, String ndjson) {
+        return send("POST", path, "application/x-ndjson", ndjson);
     }
 
     /** Runs a query over {@code /_sql}, and asks for the cut's sequence numbers. */

@@ -14,11 +14,10 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.Set;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.postgresql.PGConnection;
@@ -37,8 +36,11 @@ final class CutReader implements AutoCloseable {
     /** An oid comes from the index's uuid, so it tells the index from another cluster's of the same name. */
     private static final String OID = "SELECT oid::bigint FROM pg_catalog.pg_class WHERE relkind = 'r' AND relname = ";
 
+    private static final String ACTIVITY = "/_cat/activity?format=json";
+
     private final Node node;
     private final Connection connection;
+    private boolean mayBeClone = true;
 
     /**
      * @param width how many of the index's fields, from the first, the document fits. It was written before the next was
@@ -91,6 +93,32 @@ final class CutReader implements AutoCloseable {
                 }
             }
         }
+        if (mayBeClone) {
+            requireNoClone();
+            mayBeClone = false;
+        }
+    }
+
+    /** A clone of a cluster has its ids and those of its indices. Only the cluster itself lists a query that runs on this connection. */
+    private void requireNoClone() throws SQLException {
+        if (!node.rest().get(ACTIVITY).ok()) {
+            // A backup is also taken of a version that lists none.
+            return;
+        }
+        String mark = UUID.randomUUID().toString();
+        connection.setAutoCommit(false);
+        try (Statement statement = connection.createStatement()) {
+            statement.setFetchSize(1);
+            try (ResultSet _ = statement.executeQuery("SELECT '" + mark + "' FROM generate_series(1, 1000)")) {
+                if (!node.rest().get(ACTIVITY).require().toString().contains(mark)) {
+                    throw new IllegalStateException(
+                            "--http %s does not see a query that runs on --sql %s. Is one cluster a clone of the other?"
+                                    .formatted(node.http(), node.sql()));
+                }
+            }
+        } finally {
+            connection.setAutoCommit(true);
+        }
     }
 
     /** In the order in which they were mapped, which a mapping's nested JSON does not keep. */
@@ -128,21 +156,6 @@ final class CutReader implements AutoCloseable {
             sink.accept(document);
         }
         return contents;
-    }
-
-    /** Those of the ids that are documents now. */
-    Set<String> present(String index, List<String> ids) throws SQLException {
-        try (PreparedStatement statement =
-                connection.prepareStatement("SELECT _id FROM public." + quote(index) + " WHERE _id = ANY(?)")) {
-            statement.setObject(1, ids.toArray(String[]::new));
-            Set<String> found = new HashSet<>();
-            try (ResultSet rows = statement.executeQuery()) {
-                while (rows.next()) {
-                    found.add(rows.getString(1));
-                }
-            }
-            return found;
-        }
     }
 
     private static String unescape(String value) {

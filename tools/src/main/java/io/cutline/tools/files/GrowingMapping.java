@@ -12,12 +12,12 @@ final class GrowingMapping {
     private static final List<String> LATER = List.of("fields", "properties", "dynamic", "always_dynamic");
 
     private final Manifest.Index index;
-    private final RemoteIndex remote;
+    private final UnfinishedIndex remote;
     private final Map<String, ObjectNode> definitions;
     private final List<String> nested;
     private int width;
 
-    GrowingMapping(Manifest.Index index, RemoteIndex remote) {
+    GrowingMapping(Manifest.Index index, UnfinishedIndex remote) {
         this.index = index;
         this.remote = remote;
         if (index.mappings() == null) {
@@ -43,13 +43,6 @@ final class GrowingMapping {
             }
         });
         return names;
-    }
-
-    /** Creates the index with no field, and with the {@code _meta} for which nodes refuse to read it. */
-    void begin() {
-        ObjectNode definition = RemoteIndex.definition(index.settings(), Map.of());
-        definition.withObject("/mappings/_meta").put("cutline_restore", "unfinished");
-        remote.createCopy(definition);
     }
 
     boolean hasNested() {

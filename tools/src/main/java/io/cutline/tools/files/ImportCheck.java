@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -17,12 +18,11 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
 /**
- * Compares a copy with its source while both may be written to. It deletes only what the import itself wrote, and names any other
+ * Compares a copy with its source while both may be written to. It deletes or replaces only what the import itself wrote, and names any other
  * difference that lasts.
  */
 final class ImportCheck {
@@ -40,7 +40,7 @@ final class ImportCheck {
     private final int parallel;
     private final boolean versionsCompare;
 
-    /** The versions of the tombstones that this has left, by id. */
+    /** The versions of the tombstones that this has left since the check began, by id. */
     private final Map<String, Long> takenBack = new ConcurrentHashMap<>();
 
     /** What both sides have under one id. A version is -1 where nothing is known of it, and a tombstone has one. */
@@ -77,70 +77,108 @@ final class ImportCheck {
     /** Gives the number of documents that differ. */
     long settle(List<SentPages.Page> pages) {
         source.refresh();
-        Map<String, List<SentPages.Sent>> moved = pages.stream()
+        takenBack.clear();
+        List<SentPages.Sent> moved = pages.stream()
                 .filter(page -> !page.sent().isEmpty())
                 .gather(Gatherers.mapConcurrent(parallel, this::movedOrDeleted))
                 .flatMap(List::stream)
-                .collect(Collectors.groupingBy(SentPages.Sent::id));
-        boolean mayDelete = !moved.isEmpty() && wireLevel() >= NO_NOOPS_SINCE;
-        if (mayDelete) {
-            batches(moved.keySet()).forEach(ids -> takeBack(ids, moved));
+                .toList();
+        Set<String> unsure = ConcurrentHashMap.newKeySet();
+        if (!moved.isEmpty() && copy.get().throughAny(RemoteIndex::wireLevel) >= NO_NOOPS_SINCE) {
+            // What it writes may be outdated in its turn.
+            for (int look = 0; look < LOOKS; look++) {
+                moved = batches(moved)
+                        .flatMap(some -> correct(some, unsure).stream())
+                        .toList();
+            }
         }
-        // A writer's create may have been refused for the very document that was then taken back.
-        Stream<String> unsure = moved.keySet().stream().filter(id -> !mayDelete || takenBack.containsKey(id));
-        return nameLasting(Stream.concat(unsure, pages.stream().flatMap(page -> page.doubted().stream()))
+        moved.forEach(sent -> unsure.add(sent.id()));
+        return nameLasting(Stream.concat(unsure.stream(), pages.stream().flatMap(page -> page.doubted().stream()))
                 .distinct()
                 .toList());
     }
 
-    private int wireLevel() {
-        return copy.get()
-                .throughAny(index -> index.rest().get("/_cluster/health").require())
-                .path("wire_level")
-                .asInt();
-    }
-
     private List<SentPages.Sent> movedOrDeleted(SentPages.Page page) {
-        Set<String> left = source.idsLeftIn(page.range(), page.sent().size());
+        Set<String> left = source.idsLeftIn(page.range(), page.size());
         return page.sent().stream().filter(sent -> !left.contains(sent.id())).toList();
     }
 
     /**
      * A deletion by query leaves no tombstone for a document that has yet to arrive. The copy is read before the source, so that
      * a document which was written again, there and then here, is either found there or has another sequence number.
+     *
+     * @param touched gets the ids that it tries to change
+     * @return what it has written
      */
-    private void takeBack(List<String> ids, Map<String, List<SentPages.Sent>> sent) {
-        Map<String, JsonNode> here = lookUp(ids);
+    private List<SentPages.Sent> correct(List<SentPages.Sent> sent, Set<String> touched) {
+        Set<SentPages.Sent> own = Set.copyOf(sent);
+        Map<String, JsonNode> here =
+                lookUp(sent.stream().map(SentPages.Sent::id).distinct().toList());
         here.values()
                 .removeIf(found -> !found.has("_source")
-                        || !sent.get(found.path("_id").asText())
-                                .contains(SentPages.Sent.of(
-                                        found.path("_id").asText(),
-                                        found.path("_version").asLong(),
-                                        found.get("_source"))));
-        if (here.isEmpty()) {
-            return;
+                        || !own.contains(SentPages.Sent.of(
+                                found.path("_id").asText(),
+                                found.path("_seq_no").asLong(),
+                                found.get("_source"))));
+        Set<String> gone = new HashSet<>(here.keySet());
+        gone.removeAll(newest(here.keySet(), false).keySet());
+        touched.addAll(gone);
+        batchesOf(gone, parallel)
+                .forEach(some -> Threads.runAll(some.stream()
+                        .<Runnable>map(id -> () -> delete(here.get(id)))
+                        .toList()));
+        // Only now: a writer's create may have been refused here for the import's own document, until that was deleted.
+        return newest(here.keySet(), true).values().stream()
+                .filter(there -> takenBack.containsKey(there.id()) || !isSame(there, here.get(there.id())))
+                .gather(Gatherers.mapConcurrent(parallel, there -> {
+                    touched.add(there.id());
+                    return replace(here.get(there.id()), there);
+                }))
+                .flatMap(Optional::stream)
+                .toList();
+    }
+
+    private Map<String, Row.Document> newest(Set<String> ids, boolean withSources) {
+        if (ids.isEmpty()) {
+            return Map.of();
         }
         source.refresh();
-        here.keySet()
-                .removeAll(source.documents(List.copyOf(here.keySet()), false).keySet());
-        batchesOf(here.values(), parallel)
-                .forEach(some -> Threads.runAll(some.stream()
-                        .<Runnable>map(found -> () -> delete(found))
-                        .toList()));
+        return source.documents(List.copyOf(ids), withSources);
     }
 
     private void delete(JsonNode found) {
-        takenBack.put(found.path("_id").asText(), found.path("_version").asLong() + 1);
-        copy.get().throughAny(index -> {
-            RestClient.Response reply = index.rest()
-                    .delete("/%s/_doc/%s?if_seq_no=%s&if_primary_term=%s"
-                            .formatted(
-                                    RemoteIndex.escape(index.name()),
-                                    RemoteIndex.escape(found.path("_id").asText()),
-                                    found.required("_seq_no"),
-                                    found.required("_primary_term")));
-            return reply.status() == CONFLICT ? reply.json() : reply.require();
+        String id = found.path("_id").asText();
+        write("DELETE", id, ifUnchanged(found), "")
+                .ifPresent(reply -> takenBack.put(id, reply.required("_version").asLong()));
+    }
+
+    /** Writes over the import's own document or tombstone, and over nothing that a writer has sent since. */
+    private Optional<SentPages.Sent> replace(JsonNode found, Row.Document there) {
+        Long tombstone = takenBack.get(there.id());
+        String condition = ifUnchanged(found);
+        if (versionsCompare || tombstone != null) {
+            // A tombstone meets no sequence number, but any write over it raises its version.
+            condition = "version_type=external&version="
+                    + (versionsCompare ? there.version().orElseThrow() : tombstone + 1);
+        }
+        return write("PUT", there.id(), condition, there.source()).map(reply -> {
+            takenBack.remove(there.id());
+            return SentPages.Sent.of(there, reply.required("_seq_no").asLong());
+        });
+    }
+
+    private static String ifUnchanged(JsonNode found) {
+        return "if_seq_no=%s&if_primary_term=%s".formatted(found.required("_seq_no"), found.required("_primary_term"));
+    }
+
+    /** Empty if the condition was not met, or the document does not fit. */
+    private Optional<JsonNode> write(String method, String id, String condition, String body) {
+        return copy.get().throughAny(index -> {
+            RestClient.Response reply =
+                    index.rest().send(method, index.path() + "/_doc/" + RemoteIndex.escape(id) + "?" + condition, body);
+            return reply.status() == CONFLICT || Importer.ROW_AT_FAULT.contains(reply.status())
+                    ? Optional.empty()
+                    : Optional.of(reply.require());
         });
     }
 
@@ -193,10 +231,12 @@ final class ImportCheck {
             Map<String, Difference> open = new TreeMap<>();
             for (Difference now : differences(before.keySet()).values()) {
                 Difference then = before.get(now.id());
-                if (now.seqNoHere() != then.seqNoHere() || (!atRest && mayBeNewerHere(now))) {
+                if (now.seqNoHere() != then.seqNoHere()) {
                     continue;
                 }
-                if (look < LOOKS && !(atRest && now.equals(then))) {
+                if (!atRest && mayBeNewerHere(now)) {
+                    System.err.println("kept: " + now + ", by a write that may have yet to reach OpenSearch");
+                } else if (look < LOOKS && !(atRest && now.equals(then))) {
                     open.put(now.id(), now);
                 } else {
                     System.err.println("differs: " + now);

@@ -20,6 +20,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.ObjLongConsumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 
@@ -38,7 +40,7 @@ final class Importer {
     static final Duration LONGEST_PAUSE = Duration.ofSeconds(2);
 
     private static final int CONFLICT = 409;
-    private static final Set<Integer> ROW_AT_FAULT = Set.of(400, 413);
+    static final Set<Integer> ROW_AT_FAULT = Set.of(400, 413);
     /** No node listens, or the cluster is busy. */
     private static final Set<Integer> PASSING = Set.of(0, 429);
 
@@ -51,6 +53,8 @@ final class Importer {
     private final AtomicLong present = new AtomicLong();
     private final AtomicLong rejected = new AtomicLong();
     private volatile boolean failed;
+    private UnaryOperator<String> binding = UnaryOperator.identity();
+    private ObjLongConsumer<Row.Document> onApplied = (_, _) -> {};
 
     /** @param present rows that were in the index before they were first sent */
     record Tally(long saved, long present, long rejected) {}
@@ -70,6 +74,18 @@ final class Importer {
         this.index = index;
         this.onClash = onClash;
         this.onRejection = onRejection;
+    }
+
+    /** @param binding rewrites the path of each write */
+    Importer boundBy(UnaryOperator<String> binding) {
+        this.binding = binding;
+        return this;
+    }
+
+    /** @param onApplied is told each row that this has certainly written, with its sequence number */
+    Importer telling(ObjLongConsumer<Row.Document> onApplied) {
+        this.onApplied = onApplied;
+        return this;
     }
 
     /** @param progress is told, from many threads, the last line of each bulk that is done */
@@ -164,7 +180,7 @@ final class Importer {
                 .toList());
         List<Row.Document> together = alone.get(false);
         if (!together.isEmpty()) {
-            BulkClient.Reply reply = bulks.send(body(together), together.size());
+            BulkClient.Reply reply = bulks.send(binding.apply("/_bulk"), body(together), together.size());
             for (int i = 0; i < together.size(); i++) {
                 attempts.add(new Attempt(together.get(i), reply.outcomes().get(i), reply.node()));
             }
@@ -182,7 +198,7 @@ final class Importer {
         String version = row.version().isPresent()
                 ? "?version_type=external&version=" + row.version().getAsLong()
                 : "";
-        BulkClient.Reply reply = bulks.put(path + version, row.source());
+        BulkClient.Reply reply = bulks.put(binding.apply(path + version), row.source());
         return new Attempt(row, reply.outcomes().getFirst(), reply.node());
     }
 
@@ -193,7 +209,10 @@ final class Importer {
     /** False if the row has to be sent again. */
     private boolean settle(Row.Document row, Outcome outcome, int node, Set<Row.Document> inDoubt) {
         switch (outcome) {
-            case Outcome.Applied _ -> saved.incrementAndGet();
+            case Outcome.Applied applied -> {
+                saved.incrementAndGet();
+                onApplied.accept(row, applied.seqNo());
+            }
             case Outcome.Absent _ when row.isDeleted() -> saved.incrementAndGet();
             case Outcome.Unknown _, Outcome.Absent _ -> {
                 inDoubt.add(row);

@@ -32,47 +32,42 @@ record IndexRestore(Manifest.Index index, BackupFolder folder, Router router, Cu
     /** @param cut the backup's */
     void run(JsonNode cut) throws IOException, SQLException {
         System.out.println("Restoring " + index.name() + ". If this stops, delete the index before you try again.");
-        Sent sent = createAndFill(Early.ALL);
+        Sent sent = createAndFill(Early.ALL, cut);
         // Columns follow from sources and the mapping, so none is read, and every width is 0.
         Fingerprint found =
                 reader.read(Map.of(index.name(), List.of()), _ -> {}).get(index.name());
         requireEqual(found, sent.withoutWidths);
-        if (index.hasTombstones()) {
-            try (var saved = folder.open(BackupFolder.tombstonesName(index.name()))) {
-                Tombstones.restore(
-                        index.name(), saved, cut.required("seq_no").required(index.name()), reader, importer());
-            }
-        }
         System.out.printf("%s: %,d documents, equal to the backup%n", index.name(), found.documents());
     }
 
-    private Sent createAndFill(Early early) throws IOException, SQLException {
-        var mapping = new GrowingMapping(index, remote());
-        mapping.begin();
+    private Sent createAndFill(Early early, JsonNode cut) throws IOException, SQLException {
+        var target = UnfinishedIndex.create(remote(), index.settings());
+        var mapping = new GrowingMapping(index, target);
         reader.requireSameOverHttp(index.name());
         try {
-            return fill(mapping, early);
+            return fill(target, mapping, early, cut);
         } catch (RuntimeException refused) {
             if (early == Early.NOTHING
                     || Stream.<Throwable>iterate(refused, Objects::nonNull, Throwable::getCause)
                             .noneMatch(Refused.class::isInstance)) {
                 throw refused;
             }
+            target.delete();
             boolean nested = early == Early.ALL && mapping.hasNested();
             System.out.printf(
                     "Starting again, with %s fields mapped last, since some documents are older than those.%n",
                     nested ? "the nested" : "all");
-            remote().delete();
-            return createAndFill(nested ? Early.UNNESTED : Early.NOTHING);
+            return createAndFill(nested ? Early.UNNESTED : Early.NOTHING, cut);
         }
     }
 
     /** The mapping grows between files, so that no document meets a field that it is known not to fit. */
-    private Sent fill(GrowingMapping mapping, Early early) throws IOException {
+    private Sent fill(UnfinishedIndex target, GrowingMapping mapping, Early early, JsonNode cut) throws IOException {
         if (early == Early.ALL) {
             mapping.addNested();
         }
         Sent sent = new Sent();
+        var tombstones = new SavedTombstones(index, folder, cut);
         var bar = new ProgressBar(index.contents().documents());
         long done = 0;
         for (int width : index.widths()) {
@@ -80,11 +75,17 @@ record IndexRestore(Manifest.Index index, BackupFolder folder, Router router, Cu
                 mapping.widenTo(width);
             }
             long before = done;
-            try (Rows rows = folder.documents(index.name(), width, sent::add)) {
-                done += importer().run(rows, count -> bar.show(before + count)).saved();
+            try (Rows rows = folder.documents(index.name(), width, document -> {
+                sent.add(document);
+                tombstones.sawDocument(document.id());
+            })) {
+                done += importer(target)
+                        .run(rows, count -> bar.show(before + count))
+                        .saved();
             }
         }
         requireEqual(sent.asFiled, index.contents());
+        tombstones.sendThrough(importer(target));
         awaitCuts();
         mapping.complete();
         return sent;
@@ -107,10 +108,11 @@ record IndexRestore(Manifest.Index index, BackupFolder folder, Router router, Cu
         }
     }
 
-    private Importer importer() {
+    private Importer importer(UnfinishedIndex target) {
         return new Importer(router, index.name(), Importer.OnClash.SKIP, bad -> {
-            throw new Refused("a document of " + index.name() + " was refused: " + bad.reason());
-        });
+                    throw new Refused("a document of " + index.name() + " was refused: " + bad.reason());
+                })
+                .boundBy(target::bind);
     }
 
     private RemoteIndex remote() {

@@ -2,6 +2,7 @@ package io.cutline.tools.files;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
@@ -35,15 +36,22 @@ final class PageWriter {
 
     /** Gives the number of documents that were rejected. */
     long write(OpenSearchIndex.Page page) {
-        unchecked.add(new SentPages.Page(
-                page.range(), page.documents().stream().map(SentPages.Sent::of).toList(), List.of()));
         List<Row.Document> fitting =
                 page.documents().stream().filter(this::keepsItsDigits).toList();
-        Importer.Tally tally = importers.get().send(fitting);
+        List<SentPages.Sent> written = new ArrayList<>();
+        Importer.Tally tally;
+        try {
+            tally = importers
+                    .get()
+                    .telling((document, seqNo) -> written.add(SentPages.Sent.of(document, seqNo)))
+                    .send(fitting);
+        } finally {
+            unchecked.add(new SentPages.Page(page.range(), page.documents().size(), written, List.of()));
+        }
         copied.addAndGet(tally.saved());
         passedOver.addAndGet(tally.present());
-        if (tally.present() > 0) {
-            unchecked.add(new SentPages.Page(page.range(), List.of(), check.doubted(fitting)));
+        if (written.size() + tally.rejected() < fitting.size()) {
+            unchecked.add(new SentPages.Page(page.range(), page.documents().size(), List.of(), check.doubted(fitting)));
         }
         return tally.rejected() + page.documents().size() - fitting.size();
     }

@@ -90,13 +90,14 @@ record RemoteIndex(RestClient rest, String name) {
         rest.put(path(), definition.toString()).require();
     }
 
-    void delete() {
-        rest.delete(path()).require();
+    int wireLevel() {
+        return rest.get("/_cluster/health").require().path("wire_level").asInt();
     }
 
     /** It has only what the definition says, whatever templates match its name. */
-    void createCopy(ObjectNode definition) {
-        rest.put(path() + "?ignore_templates=true", definition.toString()).require();
+    JsonNode createCopy(ObjectNode definition) {
+        return rest.put(path() + "?ignore_templates=true", definition.toString())
+                .require();
     }
 
     /** Whether an index of this name could be created with that mapping. */
@@ -144,7 +145,7 @@ record RemoteIndex(RestClient rest, String name) {
         return rest.post(path() + "/_refresh", "").require();
     }
 
-    private String path() {
+    String path() {
         return "/" + escape(name);
     }
 

@@ -15,23 +15,27 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The pages that an import has begun to write and has not yet checked, in a file that outlasts it. If that is lost, a document
+ * The writes that the copy has confirmed to an import, and that it has not yet checked, in a file that outlasts it. If that is lost, a document
  * that should have been taken back is named instead. Thread-safe.
  */
 final class SentPages {
-    record Sent(String id, long version, long hash) {
-        static Sent of(Row.Document document) {
-            return of(document.id(), document.version().orElseThrow(), OpenSearchIndex.tree(document.source()));
+    /** Any later write has another sequence number. After an accepted loss it may not, so the source counts too. */
+    record Sent(String id, long seqNo, long hash) {
+        static Sent of(Row.Document document, long seqNo) {
+            return of(document.id(), seqNo, OpenSearchIndex.tree(document.source()));
         }
 
-        static Sent of(String id, long version, JsonNode source) {
+        static Sent of(String id, long seqNo, JsonNode source) {
             byte[] hash = Sha256.start().digest(source.toString().getBytes(StandardCharsets.UTF_8));
-            return new Sent(id, version, ByteBuffer.wrap(hash).getLong());
+            return new Sent(id, seqNo, ByteBuffer.wrap(hash).getLong());
         }
     }
 
-    /** @param doubted the ids under which the copy had something else */
-    record Page(Range range, List<Sent> sent, List<String> doubted) {}
+    /**
+     * @param size how many documents the range had
+     * @param doubted the ids under which the copy had something else
+     */
+    record Page(Range range, int size, List<Sent> sent, List<String> doubted) {}
 
     private final Path file;
 

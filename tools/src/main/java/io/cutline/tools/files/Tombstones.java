@@ -1,23 +1,14 @@
 package io.cutline.tools.files;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.cutline.tools.client.Json;
-import java.io.BufferedReader;
 import java.io.IOException;
-import java.sql.SQLException;
 import java.util.Arrays;
-import java.util.List;
-import java.util.OptionalLong;
-import java.util.Set;
-import java.util.stream.Gatherers;
 
 /**
  * Carries the deletes that an index remembers, so that an older write is refused after a restore too. No cut holds them. So they
  * are listed on both sides of the backup's cut, and the restore leaves out those that came after it.
  */
 final class Tombstones {
-    private static final int AT_ONCE = 10_000;
-
     private final RemoteIndex index;
     private final long[] listedThrough;
 
@@ -46,30 +37,6 @@ final class Tombstones {
                                     listedThrough[shard]));
                 }
             } while (page.required("more").asBoolean());
-        }
-    }
-
-    /**
-     * Call it once the documents are in.
-     *
-     * @param cut each shard's last sequence number in the backup
-     */
-    static void restore(String index, BufferedReader saved, JsonNode cut, CutReader reader, Importer importer)
-            throws SQLException {
-        var batches = saved.lines()
-                .map(line -> Json.MAPPER.convertValue(Json.parse(line), Entry.class))
-                .filter(entry -> entry.seqNo() <= cut.required(entry.shard()).asLong())
-                .gather(Gatherers.windowFixed(AT_ONCE))
-                .iterator();
-        while (batches.hasNext()) {
-            List<Entry> batch = batches.next();
-            Set<String> writtenAgain =
-                    reader.present(index, batch.stream().map(Entry::id).toList());
-            importer.send(batch.stream()
-                    .filter(entry -> !writtenAgain.contains(entry.id()))
-                    .map(entry ->
-                            new Row.Document(0, entry.id(), Row.Document.DELETED, OptionalLong.of(entry.version())))
-                    .toList());
         }
     }
 }
