@@ -8,4 +8,4 @@
 
 **Test.** Only the script.
 
-**Left.** A search of the alias still waits for the index to open.
+A search of the alias still waited for the index to open, which was [bug 221](221-new-index-stalls-its-alias.md).

@@ -41,6 +41,7 @@ public final class Targets {
     private final Set<String> fieldsUsed = new HashSet<>();
     private final Set<String> fieldsChecked = new HashSet<>();
     private boolean readsAliases;
+    private boolean passesOverAMember;
 
     /** @param names of indices and aliases, and patterns, with commas between them. After a pattern, a minus takes some away */
     Targets(String names, boolean mayBeMissing, Caller caller, ClusterState state) {
@@ -137,6 +138,12 @@ public final class Targets {
         caller.require(Right.READ, name);
         List<IndexInfo> named = state.named(name);
         named.forEach(index -> caller.requireBehind(name, Right.READ, index.name()));
+        // A new member of an alias can take long to open. If it has by the cut, holdAt notices.
+        List<IndexInfo> filled = Lists.filter(named, IndexInfo::mayHoldDocuments);
+        if (!filled.isEmpty()) {
+            passesOverAMember |= filled.size() < named.size();
+            return filled;
+        }
         return named.isEmpty() && !mayBeMissing ? List.of(state.requireIndex(name)) : named;
     }
 
@@ -156,11 +163,12 @@ public final class Targets {
                         name -> indices.stream().anyMatch(index -> index.name().equals(name)));
     }
 
-    /** Whether the answer rests on some index's not having a field. */
+    /** Whether the answer rests on some index's not having a field, or not having opened. */
     boolean missesAField() {
-        return indices.stream()
-                .anyMatch(index -> fieldsUsed.stream()
-                        .anyMatch(field -> index.mapping().field(field).isEmpty()));
+        return passesOverAMember
+                || indices.stream()
+                        .anyMatch(index -> fieldsUsed.stream()
+                                .anyMatch(field -> index.mapping().field(field).isEmpty()));
     }
 
     /** Notes that the answer depends on the aliases of its indices, and not only on which those are. */

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -82,6 +83,23 @@ class TargetsTest {
 
         assertThat(targets.wereNamedSoAt(new Cut(1, Map.of(), 1), former)).isEqualTo(holds);
         assertThat(targets.wereNamedSoAt(new Cut(2, Map.of(), 2), former)).isTrue();
+    }
+
+    @Test
+    void anAliasPassesOverAMemberUntilItHasOpened() {
+        IndexInfo opened = index("logs-2", "logs");
+        IndexInfo opening = new IndexInfo(
+                        opened.name(), opened.uuid(), 0, false, IndexSettings.DEFAULT, Mapping.EMPTY, List.of())
+                .withAliases(opened.aliases(), 1);
+        ClusterState state =
+                ClusterState.EMPTY.withIndex(index("logs-1", "logs")).withIndex(opening);
+        Cut cut = new Cut(1, Map.of(), 1);
+
+        Targets targets = new Targets("logs", false, Caller.UNRESTRICTED, state);
+
+        assertThat(targets.indices()).extracting(IndexInfo::name).containsExactly("logs-1");
+        assertThat(targets.holdAt(cut, state)).isTrue();
+        assertThat(targets.holdAt(cut, state.withIndex(opened))).isFalse();
     }
 
     private static IndexInfo index(String name, String... aliases) {
