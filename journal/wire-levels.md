@@ -13,8 +13,9 @@
 | Only the metadata's leader refused an older node | It could still vote and be called | The transport refuses it, also on open connections |
 | Any commit could add to the current level | Two builds of one level could differ | `bin/schema` wants a new level, unless told `--amend` |
 
-**Why two steps.** A node that is sent something new may have to encode it again, to relay or store it. So it must have the level first, which the frame's header ensures. And it must have it after a crash, which the stamp ensures, with no disk in the path of a call.
-If the command is cut short, some folders are stamped, and the first of those nodes to restart puts the level in force. All had the build by then.
+**Why three steps.** A node that is sent something new may have to encode it again, to relay or store it. So it must have the level first, which the frame's header ensures. And it must have it after a crash, which the stamp ensures, with no disk in the path of a call.
+If the command is cut short, some folders are stamped, and the first of those nodes to restart puts the level in force. So before any is stamped, all are barred to older builds.
+We first thought it enough that all had the build, [but a node could still go back](bugs/223-half-finished-upgrade.md).
 
 **10d010e9 is level 6,** though it knows of no levels. It ignores the byte after the first frame, which names the caller's newest level. Level 6 goes unsaid in frames, and its own check of formats refuses a folder of level 7.
 

@@ -18,14 +18,21 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Raises the cluster's {@link WireLevel}. Every member first stamps its folder, which shuts older builds out of it. Only then does this
- * node put the level in force, and the transport carries it to the others ahead of anything that needs it.
+ * Raises the cluster's {@link WireLevel}. Every member first bars older builds from its folder. When none can go back, each stamps its
+ * folder, so that it would start at the new level. Only then does this node put the level in force, and the transport carries it to the
+ * others ahead of anything that needs it.
  */
 public final class Upgrade {
     private static final Logger LOG = LoggerFactory.getLogger(Upgrade.class);
     private static final Duration STAMP_TIMEOUT = Duration.ofSeconds(30);
     private static final Rpc<Integer, Rpc.Empty> STAMP =
             Rpc.of("upgrade.stamp", Rpc.Lane.CONTROL, Integer.class, Rpc.Empty.class);
+
+    /**
+     * Added to the level in a {@link #STAMP}, since a new call could not be sent until the level has risen. A build that does not know it
+     * takes the sum for a level that it lacks, and refuses.
+     */
+    private static final int ONLY_BAR = 1 << 16;
 
     private final Transport transport;
     private final WireLevel level;
@@ -50,7 +57,7 @@ public final class Upgrade {
 
     /**
      * Goes to the level of the members' build. Unless all answer, and have the same, it fails and changes nothing. If it fails later, some
-     * folders are stamped, and it can be run again.
+     * folders refuse older builds, and it can be run again.
      */
     public CompletableFuture<Void> finish() {
         return currentState.get().thenAcceptAsync(this::finish, Thread::startVirtualThread);
@@ -62,14 +69,19 @@ public final class Upgrade {
                 .distinct()
                 .toList();
         int target = commonLevel(members, statusCollector.ask(members).join());
-        CompletableFuture.allOf(members.stream()
-                        .map(node -> transport.call(node, STAMP, target, STAMP_TIMEOUT))
-                        .toArray(CompletableFuture<?>[]::new))
-                .join();
+        stampAll(members, target | ONLY_BAR);
+        stampAll(members, target);
         level.raiseTo(target);
         LOG.info("The cluster is at wire level {}", target);
         // Any call tells them.
         statusCollector.ask(members).join();
+    }
+
+    private void stampAll(List<String> members, int request) {
+        CompletableFuture.allOf(members.stream()
+                        .map(node -> transport.call(node, STAMP, request, STAMP_TIMEOUT))
+                        .toArray(CompletableFuture<?>[]::new))
+                .join();
     }
 
     private static int commonLevel(List<String> members, Map<String, NodeReport> reports) {
@@ -93,12 +105,17 @@ public final class Upgrade {
         return newest;
     }
 
-    private Rpc.Empty stamp(int target) {
+    private Rpc.Empty stamp(int request) {
+        int target = request & ~ONLY_BAR;
         if (target > level.newest()) {
             throw ErrorCode.BAD_REQUEST.error("node ", transport.self(), " has gone back to an older build");
         }
         try {
-            folder.stamp(target);
+            if (request == target) {
+                folder.stamp(target);
+            } else {
+                folder.barBuildsBefore(target);
+            }
             return Rpc.Empty.INSTANCE;
         } catch (IOException e) {
             throw ErrorCode.UNAVAILABLE.error(

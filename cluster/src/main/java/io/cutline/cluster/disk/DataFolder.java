@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.lucene.store.FSDirectory;
 import org.apache.lucene.store.Lock;
@@ -30,6 +31,7 @@ import org.slf4j.LoggerFactory;
  *
  * <pre>
  * node, node.spare   the format, the node's name and its roster, twice
+ * node.F-at-L        an empty file while the format is F, and the node still starts at wire level L
  * node.probe         one byte, written over and over to time the disk
  * node.vouched       an empty file, unless an earlier build may have grown the cluster from this node alone, unknown to this disk
  * node.stop          the token of the last clean stop that the metadata was told of
@@ -68,6 +70,9 @@ public final class DataFolder implements RosterDisk, AutoCloseable {
 
     /** That of the identity files, which stands for the whole folder: a node reads them before anything else. */
     private volatile int format;
+
+    /** The level that the next start would put in force, at least. It is below the format while an upgrade is being finished. */
+    private volatile int stamped;
 
     private boolean closed;
 
@@ -129,7 +134,13 @@ public final class DataFolder implements RosterDisk, AutoCloseable {
         int first = CheckedFile.formatOf(identityFiles.getFirst());
         int spare = CheckedFile.formatOf(identityFiles.getLast());
         format = Math.min(first, spare);
-        level.raiseTo(Math.max(first, spare));
+        int newest = Math.max(first, spare);
+        int startsAt = IntStream.range(WireLevel.OLDEST, newest)
+                .filter(lower -> Files.exists(heldBack(newest, lower)))
+                .max()
+                .orElse(newest);
+        stamped = Math.min(format, startsAt);
+        level.raiseTo(startsAt);
         if (identity.isEmpty()) {
             requireNothingInTheWay();
         }
@@ -158,9 +169,13 @@ public final class DataFolder implements RosterDisk, AutoCloseable {
                 throw refusal("holds replicas, but not the file that says whose they are");
             }
             vouch();
-            write(Optional.empty(), level.inForce());
+            writeRoster(Optional.empty());
         } else if (!identity.get().node().equals(node)) {
             throw refusal("belongs to node " + identity.get().node() + ", not to " + node);
+        }
+        if (startsAt < newest) {
+            // One of the two files may lack the bar.
+            barBuildsBefore(newest);
         }
         for (Path left : children(trashIn(root))) {
             IOUtils.rm(left);
@@ -238,11 +253,36 @@ public final class DataFolder implements RosterDisk, AutoCloseable {
 
     /** Likewise, for a level that every member knows. It is in force from the next start, if not sooner. */
     public void stamp(int coming) throws IOException {
-        if (format < coming) {
-            synchronized (identityLock) {
+        if (stamped >= coming) {
+            return;
+        }
+        synchronized (identityLock) {
+            int next = Math.max(stamped, coming);
+            if (format < next) {
+                write(readRoster(), next);
+            } else if (format > next) {
+                Durable.mark(heldBack(format, next), true);
+            }
+            for (int lower = WireLevel.OLDEST; lower < next; lower++) {
+                Durable.mark(heldBack(format, lower), false);
+            }
+            stamped = next;
+        }
+    }
+
+    /** Makes builds that lack this level refuse the folder. No start puts it in force for that, since other members may yet go back. */
+    public void barBuildsBefore(int coming) throws IOException {
+        synchronized (identityLock) {
+            if (format < coming) {
+                int inForce = level.inForce();
+                Durable.mark(heldBack(coming, inForce), inForce < coming);
                 write(readRoster(), coming);
             }
         }
+    }
+
+    private Path heldBack(int ofFormat, int atLevel) {
+        return root.resolve("node." + ofFormat + "-at-" + atLevel);
     }
 
     private IOException refusal(String why) {
@@ -287,7 +327,12 @@ public final class DataFolder implements RosterDisk, AutoCloseable {
 
     @Override
     public void writeRoster(Roster roster) throws IOException {
-        write(Optional.of(roster), level.inForce());
+        writeRoster(Optional.of(roster));
+    }
+
+    private void writeRoster(Optional<Roster> roster) throws IOException {
+        write(roster, level.inForce());
+        stamp();
     }
 
     /** Does in a small way what a log does, so it takes as long, and fails or hangs with it. The lock keeps it from a folder that was closed. */

@@ -171,6 +171,47 @@ class UpgradeTest {
     }
 
     @Test
+    void aRestartDoesNotRaiseTheLevelWhileAnyMemberCanGoBack() throws IOException {
+        Node a = cutShortBesideB();
+        a.stop();
+        Node older = member("b", OLDEST);
+        Node restarted = member("a", NEWEST);
+        assertThat(restarted.level.inForce()).isEqualTo(OLDEST);
+        assertThat(older.call(restarted)).isEqualTo(OLDEST);
+
+        older.stop();
+        restarted.stop();
+        Node again = member("a", NEWEST);
+        again.finishWith(member("b", NEWEST));
+        again.stop();
+        assertAt(NEWEST, member("a", NEWEST));
+    }
+
+    @Test
+    void aBarredFolderKeepsEachLevelThatItsNodeHasStoredAt() throws IOException {
+        Node a = cutShortBesideB();
+        for (int heard = OLDEST; heard <= NEWEST; heard++) {
+            a.level.raiseTo(heard);
+            a.folder.stamp();
+            a.stop();
+            a = member("a", NEWEST);
+            assertThat(a.level.inForce()).isEqualTo(heard);
+            assertThat(a.format()).isEqualTo(NEWEST);
+        }
+    }
+
+    /** Gives node a. Node b has stopped, with its folder as it was. */
+    private Node cutShortBesideB() throws IOException {
+        Node a = member("a", NEWEST);
+        Node b = member("b", NEWEST);
+        Path inTheWay = Files.createDirectory(root.resolve("b/node.new"));
+        assertThatThrownBy(() -> a.finishWith(b)).hasMessageContaining("node b cannot write");
+        Files.delete(inTheWay);
+        b.stop();
+        return a;
+    }
+
+    @Test
     void aCallOrItsReplyBringsTheLevelAheadOfItsContentsAndOnlyWithinTheCluster() throws IOException {
         Node a = member("a", NEWEST);
         a.level.raiseTo(NEWEST);
