@@ -1,9 +1,7 @@
 package io.cutline.shard.column;
 
-import io.cutline.core.ErrorCode;
 import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.cpu.Effort;
-import io.cutline.core.settings.NodeSetting;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Objects;
@@ -26,12 +24,9 @@ public final class CachedColumn {
     private static final int TICKS_TO_REPAY = 120;
 
     private static final int WORKING_BYTES_PER_ROW = 32;
-    private static final int BYTES_TO_BUILD_NARROW = 6;
-    private static final int BYTES_TO_BUILD_WIDE = 14;
-    private static final int BYTES_TO_BUILD_HASHES = 8;
 
-    /** Enough for the elements of any segment that is merged today. */
-    private static final long LEAST_WORK_BYTES = 64 << 20;
+    private static final int BYTES_TO_BUILD_CODES = 14;
+    private static final int BYTES_TO_BUILD_HASHES = 8;
 
     private static final int STEPS_PER_BLOCK = 16 * Codes.BLOCK_ROWS;
 
@@ -105,31 +100,11 @@ public final class CachedColumn {
         }
     }
 
-    /** Earlier builds merged segments whatever their elements. So many are scanned, and never sorted or built ahead of need. */
+    /** On a small heap, so many are scanned, and never sorted or built ahead of need. */
     private boolean hasTooManyElements() {
         return field.column().isNested()
                 && PartColumns.isLarge(source)
                 && (long) WORKING_BYTES_PER_ROW * source.rows() > cache.budgetBytes() / 2;
-    }
-
-    private Codes.Builder newBuilder(int rows, Dictionary dictionary) {
-        requireHeap(BYTES_TO_BUILD_NARROW);
-        Codes.Builder builder = new Codes.Builder(rows, dictionary);
-        builder.beforeWidening(() -> requireHeap(BYTES_TO_BUILD_WIDE));
-        return builder;
-    }
-
-    private void requireHeap(long bytesPerRow) {
-        if (hasTooManyElements() && bytesPerRow * source.rows() > Math.max(cache.budgetBytes(), LEAST_WORK_BYTES)) {
-            throw ErrorCode.OUT_OF_MEMORY.error(
-                    "the ",
-                    source.rows(),
-                    " elements of [",
-                    field.column().name(),
-                    "] in one segment take more than ",
-                    NodeSetting.MEMORY.key(),
-                    " allows; give the node more heap, or load the index again");
-        }
     }
 
     public boolean hasPostings() {
@@ -146,7 +121,7 @@ public final class CachedColumn {
         if (known == null || known.size() < rows) {
             known = isDeclined()
                     ? null
-                    : build(BYTES_TO_BUILD_WIDE, isSegmentAside() ? this::buildCodesAside : this::buildCodes);
+                    : build(BYTES_TO_BUILD_CODES, isSegmentAside() ? this::buildCodesAside : this::buildCodes);
             cache.trim();
         }
         return known;
@@ -218,7 +193,7 @@ public final class CachedColumn {
         if (dictionary != null && dictionary.identity.equals(declined)) {
             return null;
         }
-        Codes.Builder builder = newBuilder(source.rows(), dictionary);
+        Codes.Builder builder = new Codes.Builder(source.rows(), dictionary);
         return source.load(field.column(), source.rows(), builder) ? builder.build() : null;
     }
 
@@ -332,7 +307,7 @@ public final class CachedColumn {
         if (codes != null && codes.size() == rows) {
             return codes;
         }
-        Codes.Builder builder = codesBuilder != null ? codesBuilder : newBuilder(rows, field.dictionary());
+        Codes.Builder builder = codesBuilder != null ? codesBuilder : new Codes.Builder(rows, field.dictionary());
         if (!source.load(field.column(), rows, builder)) {
             decline(builder);
             return null;
@@ -360,7 +335,7 @@ public final class CachedColumn {
         if (hasHashes && field.isHashed()) {
             return null;
         }
-        Codes.Builder builder = newBuilder(source.rows(), field.dictionary());
+        Codes.Builder builder = new Codes.Builder(source.rows(), field.dictionary());
         builder.betweenBlocks(() -> Effort.spend(STEPS_PER_BLOCK));
         if (source.load(field.column(), source.rows(), builder)) {
             Codes packed = builder.pack();

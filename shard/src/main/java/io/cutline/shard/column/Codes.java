@@ -257,7 +257,6 @@ public final class Codes implements CodeReader {
         private long min = Long.MAX_VALUE;
         private long max = Long.MIN_VALUE;
         private Runnable betweenBlocks = () -> {};
-        private Runnable beforeWidening = () -> {};
 
         public Builder(int expectedRows, Dictionary dictionary) {
             this.dictionary = dictionary;
@@ -290,11 +289,6 @@ public final class Codes implements CodeReader {
             maxes[block] = Math.max(maxes[block], code);
             min = Math.min(min, code);
             max = Math.max(max, code);
-        }
-
-        /** It runs before codes grow to eight bytes, and may throw. */
-        void beforeWidening(Runnable action) {
-            beforeWidening = action;
         }
 
         /** It runs between the blocks that come by {@link #addAll}. */
@@ -407,7 +401,7 @@ public final class Codes implements CodeReader {
         }
 
         private void widen() {
-            beforeWidening.run();
+
             wide = new long[narrow.length];
             for (int row = 0; row < size; row++) {
                 wide[row] = base + narrow[row];

@@ -30,7 +30,7 @@ public interface ColumnSource {
     }
 
     /** The cached columns of one of the tables that its rows are, as in {@link Column#nesting}. */
-    default PartColumns columnsOf(List<String> nesting) {
+    default List<PartColumns> columnsOf(List<String> nesting) {
         throw new UnsupportedOperationException("these rows hold no elements");
     }
 }

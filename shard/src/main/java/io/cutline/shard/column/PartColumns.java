@@ -46,7 +46,10 @@ public final class PartColumns {
     public void warm(UUID index) {
         for (SharedField field : cache.askedFields(index)) {
             if (field.column().isNested()) {
-                source.columnsOf(field.column().nesting()).get(field).warm(field.wantsPostings());
+                List<PartColumns> pieces = source.columnsOf(field.column().nesting());
+                pieces.stream()
+                        .takeWhile(_ -> pieces.size() == 1 || cache.hasRoomToWarm())
+                        .forEach(piece -> piece.get(field).warm(field.wantsPostings()));
             } else if (!isLarge(source)) {
                 get(field).warm(field.wantsPostings());
             }

@@ -5,11 +5,13 @@ import io.cutline.core.data.Column;
 import io.cutline.core.data.FieldType;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.data.Table;
+import io.cutline.core.knob.Knob;
 import io.cutline.core.settings.NodeSetting;
 import io.cutline.shard.column.Codes;
 import io.cutline.shard.column.Dictionary;
 import io.cutline.shard.column.RowSet;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -31,6 +33,9 @@ public final class ElementPart extends Part {
     private static final long BYTES_PER_UNPACKED_CODE = 5;
     private static final long LEAST_ROOM_BYTES = 32 << 20;
 
+    /** As many as merges put in a segment. Earlier builds put any number there, and so does a nested field that is mapped late. */
+    private static final Knob MOST_ROWS = new Knob("element_part.most_rows", 4_000_000, 16);
+
     /** Of documents, or of the elements of the nested field around this one. */
     private final Part holders;
 
@@ -49,8 +54,21 @@ public final class ElementPart extends Part {
     /** The document of the last element whose number was asked for. The next is usually near. */
     private volatile int lastNumbered;
 
+    // Of a piece, the elements that it has of all that the holders do.
+    private final int firstElement;
+    private final int endElement;
+
+    /** Null until a sealed one is first asked. */
+    private volatile List<ElementPart> pieces;
+
     ElementPart(Part holders, List<String> nesting) {
+        this(holders, nesting, 0, Integer.MAX_VALUE);
+    }
+
+    private ElementPart(Part holders, List<String> nesting, int firstElement, int endElement) {
         super(holders);
+        this.firstElement = firstElement;
+        this.endElement = endElement;
         this.holders = holders;
         this.nesting = nesting;
         counts = new Mapping.Field(nesting.getLast(), FieldType.NESTED)
@@ -58,6 +76,31 @@ public final class ElementPart extends Part {
                 .column();
         ends = endsSoFar.build();
         holders.columns().adopt(columns());
+    }
+
+    /** Itself, or else views of whole documents' elements, in order, each so short that its columns fit the heap. None is empty then. */
+    List<ElementPart> pieces() {
+        if (!(documents() instanceof Segment)) {
+            return List.of(this);
+        }
+        if (pieces == null) {
+            divide();
+        }
+        return pieces;
+    }
+
+    private synchronized void divide() {
+        if (pieces != null) {
+            return;
+        }
+        int most = MOST_ROWS.value();
+        List<ElementPart> made = new ArrayList<>();
+        for (int first = 0; rows() > most && first < rows(); first = made.getLast().endElement) {
+            int last = first + Math.min(rows() - first, most / 2) - 1;
+            made.add(new ElementPart(holders, nesting, first, firstOfDocument(documentOf(last, 0) + 1)));
+            made.getLast().ends = ends;
+        }
+        pieces = made.isEmpty() ? List.of(this) : List.copyOf(made);
     }
 
     private List<String> around() {
@@ -142,20 +185,21 @@ public final class ElementPart extends Part {
 
     /** How many elements the holders before this one have. */
     public int firstOf(int holder) {
-        return holder == 0 ? 0 : (int) ends.get(holder - 1);
+        return holder == 0 ? 0 : Math.clamp(ends.get(holder - 1), firstElement, endElement) - firstElement;
     }
 
     /** @param least no later than the answer, and usually near it */
     public int holderOf(int row, int least) {
         Codes known = ends;
+        int element = firstElement + row;
         int low = least;
         int high = least;
-        for (int step = 1; known.get(high) <= row; step *= 2) {
+        for (int step = 1; known.get(high) <= element; step *= 2) {
             low = high + 1;
             high = (int) Math.min(known.size() - 1, (long) high + step);
         }
         int first = low;
-        return first + Codes.countThrough(holder -> known.get(first + holder), high - first, row);
+        return first + Codes.countThrough(holder -> known.get(first + holder), high - first, element);
     }
 
     @Override

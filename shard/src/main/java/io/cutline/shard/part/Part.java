@@ -55,21 +55,31 @@ public abstract sealed class Part implements ColumnSource permits Segment, Memta
         this(like.cache, like.shard, like.history);
     }
 
-    /** The rows of a nested table that these documents hold, for a reader at this number. */
-    public final ElementPart elements(List<String> nesting, long seqNo) {
-        Part holders = nesting.size() == 1 ? this : elements(nesting.subList(0, nesting.size() - 1), seqNo);
-        ElementPart part = holders.elements.computeIfAbsent(nesting.getLast(), _ -> new ElementPart(holders, nesting));
+    /** The rows of a nested table that these documents hold, for a reader at this number. They are one part unless they are very many. */
+    public final List<ElementPart> elements(List<String> nesting, long seqNo) {
         try {
-            part.follow(seqNo);
+            List<ElementPart> pieces = allElements(nesting).pieces();
+            for (ElementPart piece : pieces) {
+                piece.follow(seqNo);
+            }
+            return pieces;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    private ElementPart allElements(List<String> nesting) throws IOException {
+        Part holders = nesting.size() == 1 ? this : allElements(nesting.subList(0, nesting.size() - 1));
+        ElementPart part = holders.elements.computeIfAbsent(nesting.getLast(), _ -> new ElementPart(holders, nesting));
+        part.follow(-1);
         return part;
     }
 
     @Override
-    public final PartColumns columnsOf(List<String> nesting) {
-        return nesting.isEmpty() ? columns : elements(nesting, -1).columns();
+    public final List<PartColumns> columnsOf(List<String> nesting) {
+        return nesting.isEmpty()
+                ? List.of(columns)
+                : elements(nesting, -1).stream().map(Part::columns).toList();
     }
 
     public abstract long seqNo(int row);

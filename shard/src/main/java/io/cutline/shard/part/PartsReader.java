@@ -37,7 +37,7 @@ public final class PartsReader implements ShardReader {
 
     PartsReader elements(List<String> nesting, long number, Runnable whenClosed) {
         List<Part> theirs = parts().stream()
-                .<Part>map(part -> part.elements(nesting, seqNo))
+                .<Part>flatMap(part -> part.elements(nesting, seqNo).stream())
                 .toList();
         return new PartsReader(new ElementShard(source, nesting), number, theirs, whenClosed);
     }

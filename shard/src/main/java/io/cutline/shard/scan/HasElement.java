@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.apache.lucene.util.ArrayUtil;
 
@@ -54,7 +55,54 @@ record HasElement(List<String> nesting, Filter filter, int width, IntFunction<Sh
 
     @Override
     public RowTest bind(Slice slice, MemoryAccount memory, long[] scratch) {
-        ElementPart elements = slice.part().elements(nesting, slice.seqNo());
+        List<ElementPart> pieces = slice.part().elements(nesting, slice.seqNo());
+        return pieces.size() == 1
+                ? bindTo(pieces.getFirst(), slice, memory)
+                : new ByPieces(pieces, piece -> bindTo(piece, slice, memory));
+    }
+
+    /** Tests each document in the piece that has its elements, and holds the columns of one piece at a time. */
+    private static final class ByPieces implements RowTest {
+        private final List<ElementPart> pieces;
+        private final Function<ElementPart, RowTest> binder;
+        private int bound = -1;
+
+        /** Null if no document of that piece can pass. */
+        private RowTest test;
+
+        ByPieces(List<ElementPart> pieces, Function<ElementPart, RowTest> binder) {
+            this.pieces = pieces;
+            this.binder = binder;
+        }
+
+        @Override
+        public int keep(int[] rows, int count) {
+            int kept = 0;
+            for (int piece = 0, from = 0; from < count; piece++) {
+                int to = from;
+                while (to < count && !endsBefore(piece, rows[to])) {
+                    to++;
+                }
+                if (to > from) {
+                    test = piece == bound ? test : binder.apply(pieces.get(piece));
+                    bound = piece;
+                    int[] own = Arrays.copyOfRange(rows, from, to);
+                    int passed = test == null ? 0 : test.keep(own, own.length);
+                    System.arraycopy(own, 0, rows, kept, passed);
+                    kept += passed;
+                }
+                from = to;
+            }
+            return kept;
+        }
+
+        private boolean endsBefore(int piece, int document) {
+            return piece < pieces.size() - 1
+                    && pieces.get(piece).firstOf(document) == pieces.get(piece).rows();
+        }
+    }
+
+    private RowTest bindTo(ElementPart elements, Slice slice, MemoryAccount memory) {
         elements.requireRoomFor(width);
         Slice theirs = new Slice(
                 elements,

@@ -1,7 +1,6 @@
 package io.cutline.shard.column;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutline.core.data.Column;
 import io.cutline.core.data.FieldType;
@@ -65,18 +64,6 @@ class ColumnCacheTest {
         assertThat(column.cachedRows()).isZero();
         assertThat(column.postings(ROWS)).isNull();
         assertThat(column.codes(ROWS).size()).isEqualTo(ROWS);
-    }
-
-    @Test
-    void codesOfMoreElementsThanTheHeapHoldsAreRefused() {
-        Column nested = new Mapping.Field("lines.n", FieldType.LONG)
-                .within(List.of("lines"))
-                .column();
-        Rows elements = new Rows();
-        elements.sealed = true;
-        elements.rows = Integer.MAX_VALUE;
-        CachedColumn column = new CachedColumn(cache, cache.field(new UUID(1, 1), nested), elements);
-        assertThatThrownBy(() -> column.codes(1)).hasMessageContaining("elements of [lines.n] in one segment");
     }
 
     private static Rows segment() {

@@ -7,7 +7,11 @@ import com.sun.management.ThreadMXBean;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.FieldType;
 import io.cutline.core.data.Mapping;
+import io.cutline.core.data.Type;
 import io.cutline.core.expr.Expr;
+import io.cutline.core.expr.Exprs;
+import io.cutline.core.expr.Op;
+import io.cutline.core.knob.Tuning;
 import io.cutline.shard.ScanSpec;
 import io.cutline.shard.Shard;
 import io.cutline.shard.ShardReader;
@@ -16,8 +20,10 @@ import io.cutline.shard.part.PartsReader;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -55,11 +61,49 @@ class ManyElementsTest {
             try (ShardReader reader = Scans.open(one.shard, 439)) {
                 List<Integer> sizes = ((PartsReader) reader)
                         .parts().stream()
-                                .map(part -> part.elements(nesting, 439).rows())
+                                .map(part -> part.elements(nesting, 439).stream()
+                                        .mapToInt(piece -> piece.rows())
+                                        .sum())
                                 .toList();
                 assertThat(sizes.stream().mapToInt(size -> size).sum()).isEqualTo(4_400_000);
                 assertThat(Collections.max(sizes)).isLessThanOrEqualTo(4_000_000);
             }
+        }
+    }
+
+    /** No merge counts the elements of documents that are older than their field. */
+    @Test
+    void aSegmentWithMoreElementsThanTheHeapHoldsIsReadInPieces() throws IOException {
+        Mapping.Field value = new Mapping.Field("lines.v", FieldType.LONG).within(List.of("lines"));
+        String source = "{\"lines\":[" + "{},".repeat(9998) + "{\"v\":1},{\"v\":9000000000000}]}";
+        try (OneShard one = new OneShard(folder, OneShard.ROOMY)) {
+            put(one, Mapping.EMPTY, 0, 500, source);
+            one.settle(60);
+            put(one, new Mapping(List.of(LINES, value)), 500, 501, source);
+            Expr isOne = Exprs.compare(Op.EQ, new Expr.Ref(0, Type.BIGINT), new Expr.Literal(Type.BIGINT, 1L));
+            assertThat(one.rows(new ScanSpec(List.of(value.column()), isOne, List.of(), List.of(0)), 500))
+                    .hasSize(501);
+        }
+    }
+
+    @Test
+    void piecesOfAnInnerTableHaveEachElementBesideItsHolder() throws IOException {
+        Mapping.Field parts = new Mapping.Field("lines.parts", FieldType.NESTED).within(List.of("lines"));
+        Mapping.Field outer = new Mapping.Field("lines.n", FieldType.LONG).within(List.of("lines"));
+        Mapping.Field inner = new Mapping.Field("lines.parts.v", FieldType.LONG).within(parts.nestingInside());
+        String source =
+                "{'lines':[{'n':1,'parts':[{'v':#},{'v':-#}]},{'n':2},{'n':3,'parts':{'v':#}}]}".replace('\'', '"');
+        try (var _ = Tuning.apply(Tuning.of(Map.of("element_part.most_rows", 16), _ -> false));
+                OneShard one = new OneShard(folder, OneShard.ROOMY)) {
+            List<List<Object>> expected = new ArrayList<>();
+            for (int id = 0; id < 40; id++) {
+                put(one, new Mapping(List.of(LINES, parts, outer, inner)), id, id + 1, source.replace("#", "" + id));
+                expected.addAll(List.of(List.of(1L, (long) id), List.of(1L, (long) -id), List.of(3L, (long) id)));
+            }
+            one.settle(60);
+            List<Column> columns = List.of(outer.column().in(parts.nestingInside()), inner.column());
+            assertThat(one.rows(new ScanSpec(columns, Expr.TRUE, List.of(), List.of(0, 1)), 39))
+                    .isEqualTo(expected);
         }
     }
 

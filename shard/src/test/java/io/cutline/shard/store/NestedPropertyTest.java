@@ -13,6 +13,7 @@ import io.cutline.core.data.Vector;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.Op;
+import io.cutline.core.knob.Tuning;
 import io.cutline.shard.Lookup;
 import io.cutline.shard.ProjectionMode;
 import io.cutline.shard.ScanSpec;
@@ -92,6 +93,14 @@ class NestedPropertyTest {
                         .asString(StandardCharsets.UTF_8)
                         .isEqualTo(source.getValue());
             }
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void soItDoesWhereSegmentsAreReadInPieces(long seed) throws IOException {
+        try (var _ = Tuning.apply(Tuning.of(Map.of("element_part.most_rows", 200), _ -> false))) {
+            everyScanEqualsTheModel(seed);
         }
     }
 
