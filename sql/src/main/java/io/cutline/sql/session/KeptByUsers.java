@@ -4,20 +4,27 @@ import io.cutline.core.ErrorCode;
 import io.cutline.core.access.Caller;
 import io.cutline.core.access.Limit;
 import io.cutline.core.memory.ChildPool;
+import io.cutline.core.settings.NodeSetting;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Adds up what each user's sessions keep outside the engine: statements, parameters, settings and the answers of searches. A user whose
- * role limits {@code query_memory} may keep that much in all, or a quarter of the node's memory for queries if that is more. Thread-safe.
+ * role limits {@code query_memory} may keep that much in all, or a quarter of the node's memory for queries if that is more.
+ * Nothing takes these back, so all users together must leave some of that memory to running queries. Thread-safe.
  */
 final class KeptByUsers {
     private static final int SHARE = 4;
+
+    /** A user who keeps less than one part in this many of the memory for queries may have half of what the others must leave. */
+    private static final int MODEST_SHARE = 32;
 
     /** A session may always keep this much, so that its user can still connect and ask. */
     private static final long FREE_BYTES = 4 << 10;
 
     private final Map<String, Long> bytesByUser = new ConcurrentHashMap<>();
+    private final AtomicLong allBytes = new AtomicLong();
     private final ChildPool queries;
 
     KeptByUsers(ChildPool queries) {
@@ -51,11 +58,22 @@ final class KeptByUsers {
                             limit.describe());
                 }
             });
+            long limit = queries.limitBytes();
+            boolean modest = bytesByUser.getOrDefault(caller.name(), 0L) - ownBytes + bytes < limit / MODEST_SHARE;
+            long mostOfAll = limit - limit / SHARE / (modest ? 2 : 1);
+            if (bytes > FREE_BYTES && allBytes.get() - ownBytes + bytes > mostOfAll) {
+                throw ErrorCode.OUT_OF_MEMORY.error(
+                        "the prepared statements, parameters, settings and answers of all sessions would take over ",
+                        mostOfAll,
+                        " bytes, which is the most under ",
+                        NodeSetting.NODE_QUERY_MEMORY.key());
+            }
         }
 
         void set(long bytes) {
             if (bytes != ownBytes) {
                 bytesByUser.merge(caller.name(), bytes - ownBytes, (all, more) -> all + more == 0 ? null : all + more);
+                allBytes.addAndGet(bytes - ownBytes);
                 ownBytes = bytes;
             }
         }

@@ -95,6 +95,20 @@ class OneRequestTest extends OneSession {
         }
     }
 
+    @Test
+    void usersWithoutLimitsLeaveRoomForRunningQueriesAndForAnothersStatements() {
+        KeptByUsers kept = new KeptByUsers(MemoryPool.alone(MemoryUse.QUERIES, 10 << 20));
+        try (SessionMemory first = memoryOf(kept, Caller.UNRESTRICTED);
+                SessionMemory second = memoryOf(kept, Caller.UNRESTRICTED);
+                SessionMemory others = memoryOf(kept, limited("bo", Limit.Resource.CONCURRENT_QUERIES, 4))) {
+            first.nameLast("a", 7600 << 10);
+            assertThatThrownBy(() -> second.nameLast("b", 200 << 10)).hasMessageContaining("of all sessions");
+            others.nameLast("c", 200 << 10);
+            first.release(_ -> true);
+            second.nameLast("b", 200 << 10);
+        }
+    }
+
     private SessionMemory memoryOf(KeptByUsers kept, Caller caller) {
         return new SessionMemory(node, Long.MAX_VALUE, () -> 0, kept.shareOf(caller));
     }
