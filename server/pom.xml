@@ -13,6 +13,10 @@
 
   <dependencies>
     <dependency>
+      <groupId>org.threeten</groupId>
+      <artifactId>threetenbp</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.cutline</groupId>
       <artifactId>cutline-snapshot</artifactId>
     </dependency>

@@ -13,4 +13,7 @@ After the fix of bug 110, a pattern gave only those of its indices that the cut 
 
 **Cost.** Those names, in the metadata, for each named cut, from wire level 8. At a cut without them a pattern gets 409 for a younger index too.
 
-**Left.** Such a cut refuses a search that depends on an alias which it did not keep, but only while the index still has that alias.
+**Cuts without those names.** An earlier build's cut is the same whether or not its indices shared an alias that is gone since, so no fix can both serve it and be right.
+It refuses every exclusion but that of an index or alias which it kept, and any search that reads aliases. So no deletion at such a cut takes what was to be spared.
+
+**Left.** There a pattern misses an index that only such an alias matched (`TargetsTest.expectedToFail…`). Refusing that would refuse every pattern.

@@ -104,7 +104,7 @@ async function watchNode() {
 
 /** Both calls make the node ask every other, so a larger cluster is looked at less often. */
 async function watchCluster() {
-  const [nodes, copies] = await Promise.all([get('/_cat/nodes?format=json'), get('/_cat/shards?format=json')]);
+  const [nodes, copies] = await Promise.all([get('/_cat/nodes?format=json'), get('/_cat/shards?format=json').catch(() => [])]);
   map.show(nodes, copies);
   byId('map').classList.remove('stale');
   return Math.max(2000, 100 * nodes.length);

@@ -20,6 +20,7 @@ import io.cutline.cluster.meta.KnownIndices;
 import io.cutline.cluster.meta.Logins;
 import io.cutline.cluster.meta.MetadataClient;
 import io.cutline.cluster.meta.MetadataService;
+import io.cutline.cluster.meta.NameInheritance;
 import io.cutline.cluster.meta.OlderMetadata;
 import io.cutline.cluster.recovery.ReplicaCalls;
 import io.cutline.cluster.recovery.ReplicaManager;
@@ -147,6 +148,7 @@ public final class ClusterNode implements AutoCloseable {
                 detours, raft, scheduler, config.rebuildAfter(), config.writeLease(), new SecureRandom(), stored);
         knownIndices = new KnownIndices(catalog, scheduler);
         metadata.askThrough(catalog);
+        NameInheritance.start(transport, catalog);
         logins = new Logins(
                 detours.withoutPings(),
                 scheduler,
@@ -167,6 +169,7 @@ public final class ClusterNode implements AutoCloseable {
         shardStore.numberings().proposeThrough(documents::renumber);
         catalog.listen(discovery::update);
         catalog.listen(health::see);
+        catalog.listen(logins::see);
         catalog.listen(betweenReplicas::see);
         histories = own(new Histories(self, transport, discovery, stored, catalog, folder, data::applied));
         StoredStates storedStates = new StoredStates(transport, discovery, stored, metadata::isHalted);

@@ -143,6 +143,25 @@ class RecoveryTest {
 
     @Test
     @Execution(CONCURRENT)
+    void anOnlyReplicaIsSoundAgainOnceItsFilesCanBeRead() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 1).start(0)) {
+            cluster.awaitGreen();
+            cluster.createIndex("a", 1, 0);
+            cluster.write("a", 500);
+            cluster.node(0).data().checkpointNow().join();
+            Path file = largestShardFile(cluster.folder(0, cluster.groups("a").getFirst()));
+            flipAByte(file);
+            cluster.awaitProblem(0, "is in trouble");
+
+            flipAByte(file);
+
+            cluster.awaitGreen();
+            cluster.assertNothingLost("a");
+        }
+    }
+
+    @Test
+    @Execution(CONCURRENT)
     void aDamagedReplicaDoesNotGiveWayToALaggingOneAndWaitsForTheThird() throws IOException {
         try (TestCluster cluster = new TestCluster(root, 5).start(0, 1, 2, 3, 4)) {
             cluster.awaitGreen();

@@ -32,6 +32,6 @@ public final class CutCatalog {
         ClusterState leased = wait.until(catalog.leased());
         return leased.version() >= Math.max(cut.metadataVersion(), cut.postedVersion())
                 ? leased
-                : wait.until(catalog.sync().copy());
+                : wait.until(catalog.syncWhileLeased().copy());
     }
 }

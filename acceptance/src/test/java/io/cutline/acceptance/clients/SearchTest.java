@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.hc.core5.http.HttpHost;
@@ -413,6 +414,20 @@ class SearchTest {
                         .isEqualTo(written);
             }
         }
+    }
+
+    @Test
+    void aSearchOfAPatternOutlastsTheDeletionOfItsIndices() {
+        List<String> doomed = List.of("/rolled-1", "/rolled-2");
+        doomed.forEach(index -> rest.put(index, "{}").require());
+        rest.put("/rolled-3", "{}").require();
+
+        CompletableFuture<Void> deleted = CompletableFuture.runAsync(
+                () -> doomed.forEach(index -> rest.delete(index).require()), Thread::startVirtualThread);
+        do {
+            assertThat(rest.get("/rolled-*/_search?freshness=latest").status()).isEqualTo(200);
+        } while (!deleted.isDone());
+        deleted.join();
     }
 
     @Test

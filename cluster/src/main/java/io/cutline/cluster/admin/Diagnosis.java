@@ -57,6 +57,7 @@ final class Diagnosis {
         return new Health(
                 status,
                 state,
+                survey.current(),
                 new TreeMap<>(Maps.transformValues(
                         Maps.filterKeys(survey.reports(), state.nodes()::containsKey), NodeReport::newestLevel)),
                 survey.leader(state.metadata()),

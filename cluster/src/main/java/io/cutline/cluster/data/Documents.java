@@ -147,11 +147,13 @@ public final class Documents {
     }
 
     /**
-     * As {@link #resolve}, for a caller that answers from the metadata alone. Writes and real-time reads need no lease, since
-     * the groups of a deleted index are fenced.
+     * As {@link #resolve}, for a caller that answers from the metadata alone. A lease would not do, since not every change waits for it.
      */
     public CompletableFuture<IndexInfo> describe(String name) {
-        return context.catalog().surelyLeased().thenCompose(_ -> resolve(name));
+        return context.catalog()
+                .surelyLeased()
+                .thenCompose(_ -> context.catalog().syncWhileLeased())
+                .thenCompose(_ -> resolve(name));
     }
 
     /**

@@ -1,5 +1,7 @@
 package io.cutline.cluster.meta;
 
+import com.google.common.collect.Streams;
+import io.cutline.cluster.NodeConfig;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
@@ -14,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +26,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * This node's view of the users, kept so that no node goes by one from before an acknowledged change. Thread-safe.
@@ -35,6 +37,10 @@ import java.util.stream.Stream;
 public final class Logins {
     /** How long a quorum's word is good for, from when it was asked. */
     private static final Duration WORD_LASTS = Duration.ofSeconds(3);
+
+    /** For so long a node that is cut off may go by the word of a group that has since moved or gone. */
+    private static final long REMEMBER_GROUPS_NANOS =
+            Lease.surelyLapsed(NodeConfig.WRITE_LEASE).toNanos();
 
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
     private static final Duration RETRY_PAUSE = Duration.ofMillis(100);
@@ -61,6 +67,10 @@ public final class Logins {
     /** The rest is for the scheduler's thread. */
     private CompletableFuture<Void> lastWaiter = CompletableFuture.completedFuture(null);
 
+    /** Groups as they were before their voters changed or they went, and when this node heard of that. */
+    private final Map<GroupInfo, Long> formerGroups = new HashMap<>();
+
+    private ClusterState seen = ClusterState.EMPTY;
     private boolean asking;
     private int firstGroup;
 
@@ -83,6 +93,17 @@ public final class Logins {
             return CompletableFuture.completedFuture(
                     known.version() > version ? known : new Known(known.version(), Map.of(), Map.of()));
         });
+    }
+
+    /** To be told of each new state, on the scheduler's thread. */
+    public void see(ClusterState state) {
+        long now = scheduler.nanoTime();
+        Set<GroupInfo> present = state.groups().collect(Collectors.toSet());
+        formerGroups.values().removeIf(nanos -> now - nanos > REMEMBER_GROUPS_NANOS);
+        seen.groups()
+                .filter(group -> group.started() && !present.contains(group))
+                .forEach(group -> formerGroups.put(group, now));
+        seen = state;
     }
 
     /** The newest that this node has heard of. */
@@ -209,7 +230,10 @@ public final class Logins {
         /** A node that has not heard of a deletion still goes by the word of that index's groups. */
         private boolean everyQuorumKnows() {
             ClusterState now = catalog.state();
-            return Stream.concat(
+            return Streams.concat(
+                            formerGroups.keySet().stream()
+                                    .filter(group ->
+                                            scheduler.nanoTime() - formerGroups.get(group) <= REMEMBER_GROUPS_NANOS),
                             now.groups(),
                             now.deletions().values().stream().flatMap(deletion -> deletion.groups().stream()))
                     .noneMatch(group -> now.mayHaveUnawareQuorum(group, heard::contains));

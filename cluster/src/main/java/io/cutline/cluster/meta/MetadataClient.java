@@ -535,7 +535,7 @@ public final class MetadataClient implements Catalog {
     /** A user may have come and gone in the states that this node has missed. */
     private static boolean mayRevoke(ClusterState before, ClusterState next) {
         return next.version() != before.version() + 1
-                || !next.users().entrySet().containsAll(before.users().entrySet())
+                || !next.users().equals(before.users())
                 || !next.roles().entrySet().containsAll(before.roles().entrySet());
     }
 

@@ -539,6 +539,13 @@ final class ManagedReplica {
         open.ifPresent(replica -> {
             try {
                 replica.replica().verify();
+                // Every file has just been read whole, so an earlier error was a passing one.
+                if (damaged
+                        && open.equals(Optional.of(replica))
+                        && replica.raft().status().members().equals(List.of(context.self()))) {
+                    damaged = false;
+                    trouble = "";
+                }
             } catch (IOException | RuntimeException | InternalError e) {
                 // Anything else, such as the replica closing meanwhile, is no sign of damage.
                 if (e instanceof CorruptReplicaException && open.equals(Optional.of(replica))) {

@@ -190,16 +190,16 @@ class LateChangesTest {
     }
 
     @Test
-    void aNodeKnowsTheLastStateThatMayHaveTakenAUserAway() {
+    void aNodeKnowsTheLastStateThatMayHaveChangedTheUsers() {
         sim.network().isolate("n2", NODES);
         submit("n1", putUser("ana"));
         long deleted =
                 submit("n1", new Command.DeleteUser("ana", Optional.empty())).getNow(0L);
-        submit("n1", putUser("ana"));
+        long added = submit("n1", putUser("ana")).getNow(0L);
         sim.network().heal();
         sim.run(Duration.ofSeconds(10));
 
-        assertThat(clients.get("n1").lastRevocation()).isEqualTo(deleted);
+        assertThat(clients.get("n1").lastRevocation()).isEqualTo(added);
         assertThat(clients.get("n2").lastRevocation()).isGreaterThan(deleted);
     }
 

@@ -115,6 +115,20 @@ class LoginsTest {
     }
 
     @Test
+    void soDoesOneThatHasJustGone() {
+        start(List.of(List.of("d", "e", "f")));
+        cutOff("e", "f");
+        List.of("e", "f").forEach(node -> simulation.network().isolate(node, NODES.subList(0, 4)));
+        logins.get("a").see(states.get("a"));
+        states.replaceAll((node, state) -> node.equals("f") ? state : state.withoutIndex("t"));
+        logins.get("a").see(states.get("a"));
+
+        assertThat(simulation.runUntil(deleteAna()::isDone, Duration.ofMinutes(2)))
+                .isTrue();
+        assertThat(awaited(logins.get("f").current())).isCompletedExceptionally();
+    }
+
+    @Test
     void aNodeFindsTheOneGroupOfManyThatStillHasItsMajority() {
         start(IntStream.range(0, 12)
                 .mapToObj(i -> i == 11 ? List.of("e") : List.of("a", "x" + i, "y" + i))

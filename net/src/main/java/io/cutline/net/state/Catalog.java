@@ -44,7 +44,7 @@ public interface Catalog {
         return OtherClocks.NONE;
     }
 
-    /** No state after that of this version, up to {@link #state}, has changed or removed a user or a role. */
+    /** No state after that of this version, up to {@link #state}, has added, changed or removed a user, or changed or removed a role. */
     default long lastRevocation() {
         return state().version();
     }
@@ -56,6 +56,11 @@ public interface Catalog {
 
     /** A state that holds every change acknowledged before this call. Fails with UNAVAILABLE after a few seconds without a leader. */
     CompletableFuture<ClusterState> sync();
+
+    /** As {@link #sync}, for a client's request, which must outlast an election. It tries again if this node still has its lease. */
+    default CompletableFuture<ClusterState> syncWhileLeased() {
+        return sync().exceptionallyCompose(failure -> holdsLease() ? sync() : CompletableFuture.failedFuture(failure));
+    }
 
     /** In plain words, why a node without its write lease refuses. */
     static String describeLapse(String node) {

@@ -3,8 +3,10 @@ package io.cutline.net.state;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
+import io.cutline.core.wire.Since;
 import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
@@ -27,7 +29,16 @@ public final class FormerNames {
      * @param names its own, and then its aliases
      * @param untilVersion the first version of the metadata in which this node saw it otherwise
      */
+    @Since(8)
     public record Former(UUID index, List<String> names, long untilVersion) {}
+
+    /** Versions between these two that a node has skipped. */
+    @Since(8)
+    public record Gap(long after, long before) {}
+
+    /** All that one node remembers. */
+    @Since(8)
+    public record Memory(long sinceVersion, long presentVersion, List<Former> formers, List<Gap> skipped) {}
 
     private final Deque<Former> formers = new ArrayDeque<>();
 
@@ -71,6 +82,35 @@ public final class FormerNames {
             knownSinceVersion = forgotten.untilVersion();
         }
         skipped.remove(Range.lessThan(knownSinceVersion));
+    }
+
+    public synchronized Memory memory() {
+        return new Memory(
+                knownSinceVersion,
+                presentVersion,
+                List.copyOf(formers),
+                skipped.asRanges().stream()
+                        .map(gap -> new Gap(
+                                gap.lowerEndpoint() - (gap.contains(gap.lowerEndpoint()) ? 1 : 0), gap.upperEndpoint()))
+                        .toList());
+    }
+
+    /** Takes on what a peer remembers of the time before this node's own memory begins, if the two meet. */
+    public synchronized void inherit(Memory peers) {
+        if (peers.sinceVersion() >= knownSinceVersion || peers.presentVersion() < knownSinceVersion) {
+            return;
+        }
+        List<Former> all = Stream.concat(peers.formers().stream(), formers.stream())
+                .distinct()
+                .sorted(Comparator.comparingLong(Former::untilVersion))
+                .toList();
+        formers.clear();
+        formers.addAll(all);
+        names = all.stream().mapToInt(former -> former.names().size()).sum();
+        peers.skipped().stream()
+                .filter(gap -> gap.after() < knownSinceVersion)
+                .forEach(gap -> skipped.add(Range.open(gap.after(), Math.min(gap.before(), knownSinceVersion))));
+        knownSinceVersion = peers.sinceVersion();
     }
 
     /** Whether this node has seen what there was at that version, when there were these indices. */

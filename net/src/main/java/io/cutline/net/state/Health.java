@@ -12,6 +12,7 @@ import java.util.stream.Collectors;
  * How the cluster was at some time after it was asked.
  *
  * @param state the metadata that the rest was judged against
+ * @param isCurrent whether a leader confirmed that state
  * @param newestLevels for each node that answered, the highest wire level that its build knows
  * @param metadataLeader the node that leads the metadata, which also assembles cuts
  * @param replicas one for each replica that each shard has or should have, by index and shard
@@ -20,6 +21,7 @@ import java.util.stream.Collectors;
 public record Health(
         Status status,
         ClusterState state,
+        boolean isCurrent,
         Map<String, Integer> newestLevels,
         Optional<String> metadataLeader,
         List<Replica> replicas,

@@ -22,6 +22,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Tables of shards, nodes, indices, and this node's settings and projections. */
 public final class CatEndpoints {
@@ -88,8 +89,19 @@ public final class CatEndpoints {
         return table.toReply(request);
     }
 
+    /** The second try outlasts an election. */
+    private Health currentHealth() {
+        return Stream.generate(() -> admin.health().join())
+                .limit(2)
+                .filter(Health::isCurrent)
+                .findFirst()
+                .orElseThrow(
+                        () -> ErrorCode.UNAVAILABLE.error(
+                                "this node reaches no leader of the metadata, so it cannot tell which indices exist. See /_cluster/health"));
+    }
+
     private Reply shards(Request request) {
-        Health health = admin.health().join();
+        Health health = currentHealth();
         String only = request.segment("index");
         if (only != null && health.state().index(only).isEmpty()) {
             throw ErrorCode.INDEX_NOT_FOUND.error("no such index [", only, "]");
@@ -156,7 +168,7 @@ public final class CatEndpoints {
     }
 
     private Reply indices(Request request) {
-        Health health = admin.health().join();
+        Health health = currentHealth();
         CatTable table = new CatTable("health", "index", "uuid", "pri", "rep", "docs.count");
         Map<String, Long> documents = health.documents();
         ClusterState readable = health.state().withOnly(name -> request.caller().may(Right.MONITOR, name));

@@ -166,6 +166,7 @@ final class DeleteByQuery {
                     "index [", index.name(), "] has been replaced, or has lost writes, since it was read");
         }
         asker.requirePresent().join();
+        reading.commit();
         return documents.write(now, deletes).join();
     }
 

@@ -1,7 +1,6 @@
 package io.cutline.server.search;
 
 import io.cutline.core.ErrorCode;
-import io.cutline.core.Glob;
 import io.cutline.net.state.ClusterState;
 import io.cutline.net.state.FormerNames;
 import io.cutline.net.state.IndexInfo;
@@ -38,15 +37,16 @@ record NamesOfThen(NamedCut cut, ClusterState now) {
         return found;
     }
 
-    /** Throws if an index of the cut may have had an alias of this pattern, unknown to the cut. */
+    /** Throws if an index of the cut may have had an alias of this pattern, unknown to the cut. The present cannot rule that out. */
     void requireKnown(String pattern) {
-        for (NamedCut.Covered then : areAllKnown() ? List.<NamedCut.Covered>of() : cut.indices()) {
-            if (then.in(now).stream()
-                    .flatMap(index -> index.aliases().keySet().stream())
-                    .anyMatch(alias -> !then.aliases().contains(alias) && Glob.matches(pattern, alias))) {
-                throw ErrorCode.CUT_DOES_NOT_COVER.error(
-                        "cut [", cut.name(), "] has not kept every alias that this search depends on");
-            }
+        if (!areAllKnown()
+                && cut.indices().stream()
+                        .noneMatch(then ->
+                                then.name().equals(pattern) || then.aliases().contains(pattern))) {
+            throw ErrorCode.CUT_DOES_NOT_COVER.error(
+                    "cut [",
+                    cut.name(),
+                    "] has not kept every alias that this search may depend on. Name the indices that it should read");
         }
     }
 }

@@ -12,6 +12,7 @@ import io.cutline.cut.CutLease;
 import io.cutline.cut.Cuts;
 import io.cutline.net.state.Catalog;
 import io.cutline.net.state.ClusterState;
+import io.cutline.net.state.IndexInfo;
 import io.cutline.net.state.NamedCut;
 import io.cutline.server.http.Request;
 import io.cutline.server.http.RequestSession;
@@ -31,6 +32,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
@@ -48,7 +50,7 @@ final class Reading implements AutoCloseable {
         T doIn(Reading reading) throws IOException;
     }
 
-    /** The statements were made for aliases or mappings that are not the cut's. No row has been read. */
+    /** The statements were made for aliases or mappings that are not the cut's. Nothing has been answered or changed. */
     private static final class Outdated extends RuntimeException {
         Outdated() {
             super(null, null, false, false);
@@ -61,6 +63,8 @@ final class Reading implements AutoCloseable {
     private final RequestSession own;
     private final Instant now = Instant.now();
     private final List<Targets> unchecked = new ArrayList<>();
+    private final List<Targets> named = new ArrayList<>();
+    private boolean mayBeginAgain = true;
     private Optional<CutReport> cut = Optional.empty();
     private Runnable checkpoint = () -> {};
     private long uncharged;
@@ -177,6 +181,7 @@ final class Reading implements AutoCloseable {
             throw ErrorCode.INDEX_NOT_FOUND.error("no such index [", names, "]");
         }
         unchecked.add(targets);
+        named.add(targets);
         return targets;
     }
 
@@ -213,7 +218,10 @@ final class Reading implements AutoCloseable {
         Set<J> live = new LinkedHashSet<>(jobs);
         BiConsumer<J, Runnable> asPartOf = (job, work) -> {
             try {
-                work.run();
+                unlessAnIndexHasGone(() -> {
+                    work.run();
+                    return null;
+                });
             } catch (CutlineException e) {
                 if (live.remove(job)) {
                     onFailure.accept(job, e);
@@ -230,11 +238,37 @@ final class Reading implements AutoCloseable {
             round.removeIf(running -> !live.contains(running.job()));
             live.retainAll(round.stream().map(Running::job).toList());
             if (!round.isEmpty()) {
-                Iterator<Result> results = own.session()
-                        .executeTogether(round.stream().map(Running::call).toList());
+                Iterator<Result> results = unlessAnIndexHasGone(() -> own.session()
+                        .executeTogether(round.stream().map(Running::call).toList()));
                 round.forEach(running -> asPartOf.accept(running.job(), () -> read(results.next(), running.step())));
             }
         }
+    }
+
+    /** For work that is about to change something, and so cannot be begun again. */
+    void commit() {
+        mayBeginAgain = false;
+    }
+
+    private <T> T unlessAnIndexHasGone(Supplier<T> work) {
+        try {
+            return work.get();
+        } catch (CutlineException | CompletionException e) {
+            if (mayBeginAgain
+                    && named.stream()
+                            .flatMap(targets -> targets.indices().stream())
+                            .anyMatch(this::hasGone)) {
+                throw new Outdated();
+            }
+            throw e;
+        }
+    }
+
+    private boolean hasGone(IndexInfo index) {
+        return catalog.state()
+                .index(index.name())
+                .filter(now -> now.uuid().equals(index.uuid()))
+                .isEmpty();
     }
 
     private record Running<J>(J job, Step step, Session.Call call) {}
@@ -280,8 +314,9 @@ final class Reading implements AutoCloseable {
     private void check(Targets targets, Cut taken) {
         // Until an upgrade is finished, a cut does not say which state is sure to have its fields.
         boolean mayHaveMoreFields = taken.postedVersion() == 0 && taken.name().isEmpty() && targets.missesAField();
-        ClusterState state =
-                mayHaveMoreFields ? catalog.sync().join() : CutCatalog.after(taken, catalog, CompletableFuture::join);
+        ClusterState state = mayHaveMoreFields
+                ? catalog.syncWhileLeased().join()
+                : CutCatalog.after(taken, catalog, CompletableFuture::join);
         boolean hasOwnNames = NamedCut.isName(askedCut()) || targets.areNamedSoIn(taken, state);
         if (!targets.holdAt(taken, state) || !(hasOwnNames || targets.wereNamedSoAt(taken, catalog.formerNames()))) {
             throw new Outdated();

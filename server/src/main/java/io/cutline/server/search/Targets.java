@@ -73,7 +73,7 @@ public final class Targets {
                 throw e;
             }
         }
-        return resolve.apply(catalog.sync().join());
+        return resolve.apply(catalog.syncWhileLeased().join());
     }
 
     private List<IndexInfo> resolveIn(ClusterState now) {

@@ -117,6 +117,8 @@ class TargetsTest {
             *            ; true  ; does not cover
             ho*          ; true  ; does not cover
             logs-1,-hold ; false ; has not kept
+            logs-1,-gone ; false ; has not kept
+            logs-1,logs-2,-logs-2 ; false ; [logs-1]
             """)
     void namesMeanAtANamedCutWhatTheyDidThen(String names, boolean keptNames, String outcome) {
         List<IndexInfo> logs = List.of(index("logs-1", "hold"), index("logs-2"));
@@ -146,6 +148,36 @@ class TargetsTest {
         } else {
             assertThatThrownBy(targets::get).hasMessageContaining(outcome);
         }
+    }
+
+    /** Had the index shared the alias {@code hold} then, this should be refused. The cut would be the same if it had not. */
+    @Test
+    void expectedToFailAPatternAtAnEarlierBuildsCutKnowsASharedAliasThatIsGone() {
+        IndexInfo log = index("logs-1");
+        var cut = new NamedCut(
+                "then", new UUID(4, 4), NamedCut.Status.READY, 1, 1, 0, List.of(new NamedCut.Covered(log, List.of())));
+        ClusterState now = ClusterState.EMPTY.withIndex(log).withNamedCuts(List.of(cut));
+
+        assertThat(new Targets("ho*", false, Caller.UNRESTRICTED, now, "then").indices())
+                .isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"logs-*, true", "mail*, false"})
+    void aRestartedNodeJudgesAnEarlierCutByAPeersMemory(String names, boolean holds) {
+        ClusterState after = ClusterState.EMPTY.withIndex(NEW).withVersion(2);
+        ClusterState before = after.withIndex(index("mail")).withVersion(1);
+        FormerNames peer = new FormerNames();
+        peer.note(ClusterState.EMPTY, before);
+        peer.note(before, after);
+        FormerNames restarted = new FormerNames();
+        restarted.note(ClusterState.EMPTY, after);
+
+        restarted.inherit(peer.memory());
+
+        assertThat(new Targets(names, true, Caller.UNRESTRICTED, after)
+                        .wereNamedSoAt(new Cut(1, Map.of(), 1), restarted))
+                .isEqualTo(holds);
     }
 
     @ParameterizedTest

@@ -50,7 +50,7 @@ record AskedCut(String text) {
         ClusterState known = watch.await(host.catalog().leased());
         ClusterState state = NamedCut.readyAs(text, known).isPresent()
                 ? known
-                : watch.await(host.catalog().sync().copy());
+                : watch.await(host.catalog().syncWhileLeased().copy());
         NamedCut cut = NamedCut.readyAs(text, state).orElseThrow(() -> NamedCut.notFound(text));
         return NamedLease.on(cut, state, host.clock());
     }

@@ -138,15 +138,16 @@ final class Compiler {
             if (!MAY_BE_OUT_OF_DATE.contains(e.code())) {
                 throw e;
             }
-            ClusterState synced = watch.await(catalog.sync().copy());
+            ClusterState synced = watch.await(catalog.syncWhileLeased().copy());
             if (synced.version() == known.version()) {
                 throw e;
             }
             return compile(tokens, declared, zone, synced, watch);
         }
         // A lease does not promise that the node has heard of a new index.
-        ClusterState newest =
-                planned.compiled().listsIndices() ? watch.await(catalog.sync().copy()) : known;
+        ClusterState newest = planned.compiled().listsIndices()
+                ? watch.await(catalog.syncWhileLeased().copy())
+                : known;
         return newest.version() == known.version() ? planned : compile(tokens, declared, zone, newest, watch);
     }
 
