@@ -11,7 +11,6 @@ import io.cutline.shard.WriteResult;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -24,6 +23,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Future;
 import java.util.function.Predicate;
 
 /** Sends one bulk's items, all at once or a slice at a time. Each index gets a slice's writes in one call, and the calls run side by side. */
@@ -132,6 +132,7 @@ final class BulkWrites {
 
         private List<Write> writes = new ArrayList<>();
         private Optional<IndexInfo> index = Optional.empty();
+        private CompletableFuture<IndexInfo> mapped = new CompletableFuture<>();
         private CompletableFuture<List<WriteResult>> results;
         /** Why there is no index, or null. */
         private RuntimeException unresolved;
@@ -156,15 +157,20 @@ final class BulkWrites {
                         : writes.stream()
                                 .filter(write -> !stopped.containsKey(shardOf(write)))
                                 .toList();
-                index = Optional.of(targets.withNewFields(request, resolved, sent));
-                results = documents.write(index.get(), sent, room.shareOf(name)).exceptionally(this::allFailed);
+                double share = room.shareOf(name);
+                mapped = targets.withNewFields(request, resolved, sent);
+                results = new PendingWrites(resolved, sent, (to, some) -> documents.write(to, some, share))
+                        .sendOnce(mapped, PendingWrites.PATIENCE);
             } catch (CutlineException | CompletionException e) {
-                results = CompletableFuture.completedFuture(allFailed(e));
+                results = CompletableFuture.completedFuture(PendingWrites.failed(writes.size(), e));
             }
         }
 
         void await() {
             Iterator<WriteResult> answers = results.join().iterator();
+            if (mapped.state() == Future.State.SUCCESS) {
+                index = Optional.of(mapped.resultNow());
+            }
             Map<Integer, WriteResult> earlier = Map.copyOf(stopped);
             unreported = new ArrayDeque<>(writes.size());
             for (Write write : writes) {
@@ -187,11 +193,6 @@ final class BulkWrites {
 
         WriteResult nextResult() {
             return unreported.remove();
-        }
-
-        private List<WriteResult> allFailed(Throwable thrown) {
-            CutlineException failure = CutlineException.of(thrown);
-            return Collections.nCopies(writes.size(), new WriteResult.Failed(failure.code(), failure.getMessage()));
         }
     }
 }

@@ -114,9 +114,10 @@ public final class DocumentEndpoints {
         Write write = action.toWrite(
                 Optional.ofNullable(request.segment("id")), request.body(), Conditions.of(action, request::param));
         IndexInfo index = targets.withNewFields(
-                request,
-                targets.resolve(request, request.segment("index"), _ -> WriteTargets.createsIndex(write)),
-                List.of(write));
+                        request,
+                        targets.resolve(request, request.segment("index"), _ -> WriteTargets.createsIndex(write)),
+                        List.of(write))
+                .join();
         WriteResult result = documents.write(index, List.of(write)).join().getFirst();
         if (result instanceof WriteResult.Failed(ErrorCode code, String reason)) {
             throw code.error(reason);

@@ -19,6 +19,7 @@ import io.cutline.shard.document.NewFields;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
@@ -118,9 +119,9 @@ record WriteTargets(Catalog catalog, Documents documents, Admin admin) {
      * Of writers that bring one new field at once, the first to reach the metadata decides its type. Each then sends its writes
      * with a mapping that has the field, so no group has to be told of it beforehand.
      */
-    IndexInfo withNewFields(Request request, IndexInfo index, List<Write> writes) {
+    CompletableFuture<IndexInfo> withNewFields(Request request, IndexInfo index, List<Write> writes) {
         if (!index.mapping().dynamic().containsValue(Mapping.Dynamic.TRUE)) {
-            return index;
+            return CompletableFuture.completedFuture(index);
         }
         long widest = writes.stream()
                 .flatMap(write -> write.sources().stream())
@@ -130,15 +131,18 @@ record WriteTargets(Catalog catalog, Documents documents, Admin admin) {
         request.memory().coverWork(WORKING_BYTES_PER_BYTE * widest);
         List<Mapping.Field> found = NewFields.of(index.mapping(), writes);
         if (found.isEmpty()) {
-            return index;
+            return CompletableFuture.completedFuture(index);
         }
-        IndexInfo wider = admin.offerFields(index, found).join();
+        return admin.offerFields(index, found).thenApply(wider -> audited(request, wider, found));
+    }
+
+    private static IndexInfo audited(Request request, IndexInfo wider, List<Mapping.Field> found) {
         String mapped = found.stream()
                 .map(Mapping.Field::name)
                 .filter(field -> wider.mapping().field(field).isPresent())
                 .collect(Collectors.joining(","));
         if (!mapped.isEmpty()) {
-            request.caller().audit().log(Audit.Event.CHANGE, ImmutableMap.of("index", index.name(), "mapped", mapped));
+            request.caller().audit().log(Audit.Event.CHANGE, ImmutableMap.of("index", wider.name(), "mapped", mapped));
         }
         return wider;
     }

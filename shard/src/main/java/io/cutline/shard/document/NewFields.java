@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 
@@ -74,6 +75,21 @@ public final class NewFields {
         }
         List<Mapping.Field> all = finder.mapping.fields();
         return List.copyOf(all.subList(mapping.fields().size(), all.size()));
+    }
+
+    /** Tells the writes that cannot be sent until some field is mapped. */
+    public static Predicate<Write> bringsAny(Mapping mapping) {
+        NewFields finder = new NewFields(mapping);
+        return write -> write.sources().stream().anyMatch(finder::findsAnyIn);
+    }
+
+    private boolean findsAnyIn(byte[] source) {
+        try {
+            return !in(source).isEmpty();
+        } catch (CutlineException _) {
+            // Its shard finds the same fault, and reports it.
+            return false;
+        }
     }
 
     /** Refuses a source that has a field which is not mapped and, by {@code dynamic}, should be. */

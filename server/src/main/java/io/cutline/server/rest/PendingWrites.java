@@ -1,0 +1,83 @@
+package io.cutline.server.rest;
+
+import io.cutline.core.CutlineException;
+import io.cutline.net.state.IndexInfo;
+import io.cutline.shard.Write;
+import io.cutline.shard.WriteResult;
+import io.cutline.shard.document.NewFields;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
+import java.util.function.Predicate;
+
+/**
+ * A bulk's writes to one index, while their new fields are mapped. That needs every group, and no write may wait for another shard's.
+ * So if it is slow or fails, those that bring no new field go ahead. Writes to one document stay in order.
+ *
+ * @param known the index as it was without those fields
+ * @param sender gives a result for each write, in order
+ */
+record PendingWrites(
+        IndexInfo known,
+        List<Write> writes,
+        BiFunction<IndexInfo, List<Write>, CompletableFuture<List<WriteResult>>> sender) {
+    /** Nearly every bulk then stays in one piece. */
+    static final Duration PATIENCE = Duration.ofSeconds(1);
+
+    /** Gives a result for each write, in order, and never fails. */
+    CompletableFuture<List<WriteResult>> sendOnce(CompletableFuture<IndexInfo> mapped, Duration patience) {
+        if (mapped.state() == Future.State.SUCCESS) {
+            return send(mapped, writes);
+        }
+        return mapped.handle((_, failure) -> failure == null)
+                .completeOnTimeout(false, patience.toMillis(), TimeUnit.MILLISECONDS)
+                .thenComposeAsync(
+                        isMapped -> isMapped ? send(mapped, writes) : sendApart(mapped), Thread::startVirtualThread)
+                .exceptionally(thrown -> failed(writes.size(), thrown));
+    }
+
+    private CompletableFuture<List<WriteResult>> sendApart(CompletableFuture<IndexInfo> mapped) {
+        Predicate<Write> bringsField = NewFields.bringsAny(known.mapping());
+        Set<String> heldIds = new HashSet<>();
+        BitSet isHeld = new BitSet();
+        List<Write> ahead = new ArrayList<>();
+        List<Write> held = new ArrayList<>();
+        for (int i = 0; i < writes.size(); i++) {
+            Write write = writes.get(i);
+            if (heldIds.contains(write.id()) || bringsField.test(write)) {
+                heldIds.add(write.id());
+                isHeld.set(i);
+            }
+            (isHeld.get(i) ? held : ahead).add(write);
+        }
+        return send(CompletableFuture.completedFuture(known), ahead)
+                .thenCompose(first ->
+                        send(mapped, held).thenApply(rest -> merged(isHeld, first.iterator(), rest.iterator())));
+    }
+
+    private List<WriteResult> merged(BitSet isHeld, Iterator<WriteResult> ahead, Iterator<WriteResult> held) {
+        List<WriteResult> all = new ArrayList<>(writes.size());
+        for (int i = 0; i < writes.size(); i++) {
+            all.add(isHeld.get(i) ? held.next() : ahead.next());
+        }
+        return all;
+    }
+
+    private CompletableFuture<List<WriteResult>> send(CompletableFuture<IndexInfo> index, List<Write> some) {
+        return index.thenCompose(to -> sender.apply(to, some)).exceptionally(thrown -> failed(some.size(), thrown));
+    }
+
+    static List<WriteResult> failed(int count, Throwable thrown) {
+        CutlineException failure = CutlineException.of(thrown);
+        return Collections.nCopies(count, new WriteResult.Failed(failure.code(), failure.getMessage()));
+    }
+}
