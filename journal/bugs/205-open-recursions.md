@@ -10,8 +10,10 @@
 | The recursion twice | It was run whole, so that its uses agree. | Under a `LIMIT` each use runs its own, if all its parts are repeatable. |
 | A subquery that reads an outer row | As a join it serves all outer rows, and cannot stop. | If the step plainly has no end, it runs for one row at a time. To do so for any recursion would slow those that end. |
 
+A model's independent test found that the last fix looked only through plain filters (`repro/next_free_number_never_ends.py`). It now looks through subqueries, windows and joins too.
+
 **Test.** The last cases of `input-order.sql`.
 
 **Cost.** A finite recursion of over some 20,000 rows may be run again under a new plan. Such a window copies its rows about twice more. Neither was timed.
 
-**Left.** A join runs the recursion until it has outgrown the other side, so one whose values soon overflow fails first. A correlated subquery is not stopped if the step has a condition that always holds.
+**Left.** A join runs the recursion until it has outgrown the other side, so one whose values soon overflow fails first. A correlated subquery is not stopped if the step has a condition that always holds. Nor is a `LEFT JOIN` whose `ON` has a subquery about the recursion's row.

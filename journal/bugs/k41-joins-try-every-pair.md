@@ -15,4 +15,7 @@ So the join's operator, which already indexes inequalities once it meets many pa
 
 **Tests.** `ManyPairsTest`. 260 random joins and subqueries, with NULLs, arrays and five types, gave PostgreSQL's rows.
 
-**Left.** A subquery that reads both sides of a join, which is as slow in PostgreSQL, and a spilled join without keys, or beyond 32 times the memory. Neither was staged again.
+**A bug of the fix.** A model's independent test found that the index computed `y.price::numeric` for rows that an `AND` ruled out, and got 0A000 (`repro/or_join_ignores_its_guard.py`). Only errors of classes 21 and 22 had made the join do without it.
+It now leaves out such casts and divisions, and is given up for lack of memory too.
+
+**Left.** An alternative with such a cast, a subquery that reads both sides of a join, which is as slow in PostgreSQL, and a spilled join without keys, or beyond 32 times the memory. Neither was staged again.

@@ -9,10 +9,11 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Each join has 40 billion pairs, and ends in time only if it tries few of them. */
+/** A join of the numbers has 40 billion pairs, and ends in time only if it tries few of them. */
 class ManyPairsTest {
     private static final String NUMBERS = "WITH t AS (SELECT n, -n AS m FROM generate_series(1, 200000) n) ";
 
@@ -50,5 +51,12 @@ class ManyPairsTest {
             """)
     void aJoinWithoutAKeyTriesFewPairs(long expected, String query) throws SQLException {
         assertThat(answer(NUMBERS + query)).isEqualTo(expected);
+    }
+
+    @Test
+    void anAlternativeKeepsItsGuard() throws SQLException {
+        assertThat(answer("""
+                WITH t AS (SELECT n, CASE WHEN n = 7 THEN 'NaN' ELSE n::text END AS price FROM generate_series(1, 300) n LIMIT 300)
+                SELECT count(*) FROM t a JOIN t b ON a.n = b.n OR (b.price <> 'NaN' AND b.price::numeric = a.n)""")).isEqualTo(300);
     }
 }

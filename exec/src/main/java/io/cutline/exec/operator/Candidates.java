@@ -1,12 +1,14 @@
 package io.cutline.exec.operator;
 
 import io.cutline.core.CutlineException;
+import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Batch;
 import io.cutline.plan.physical.Equality;
 import io.cutline.plan.physical.Inequality;
 import io.cutline.plan.physical.Step;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * The rows of a table that each row of a join's input may match. At first those are all that have its key. If that turns out to
@@ -18,6 +20,9 @@ final class Candidates {
 
     /** With fewer rows in the table, it is cheaper to try every pair than to look up alternatives. */
     private static final int LEAST_ROWS_FOR_ALTERNATIVES = 64;
+
+    private static final Set<ErrorCode> OF_THE_INDEX_ALONE =
+            Set.of(ErrorCode.UNSUPPORTED, ErrorCode.TOO_LARGE, ErrorCode.OUT_OF_MEMORY);
 
     private final InMemoryTable table;
     private final Context context;
@@ -62,7 +67,7 @@ final class Candidates {
                 index.lookFor(input);
             }
         } catch (CutlineException e) {
-            if (!e.code().isAboutValues()) {
+            if (!e.code().isAboutValues() && !OF_THE_INDEX_ALONE.contains(e.code())) {
                 throw e;
             }
             // A value cannot be computed. The join fails only if it comes to need that one.

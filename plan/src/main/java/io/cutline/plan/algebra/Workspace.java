@@ -8,6 +8,7 @@ import io.cutline.core.expr.Expr.Ref;
 import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.SortKey;
 import io.cutline.core.memory.MemoryAccount;
+import io.cutline.plan.logical.Plan.Join.Kind;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -35,6 +36,7 @@ public final class Workspace {
     private final IdentityHashMap<Node, int[]> reads = new IdentityHashMap<>();
     private final IdentityHashMap<Node, Boolean> fragile = new IdentityHashMap<>();
     private final IdentityHashMap<Node, Boolean> repeatable = new IdentityHashMap<>();
+    private final IdentityHashMap<Node, Boolean> endless = new IdentityHashMap<>();
     private final Set<Node> pinned = Collections.newSetFromMap(new IdentityHashMap<>());
     private final IdentityHashMap<Node, List<SortKey>> lateralOrders = new IdentityHashMap<>();
     private final IdentityHashMap<Node, PassedOrder> passedOrders = new IdentityHashMap<>();
@@ -61,7 +63,8 @@ public final class Workspace {
 
     /** Whether the subqueries over these rows must hand them on in their order, as they come. */
     boolean keepsOrderOf(Node rows) {
-        return inOrder && Ordering.withRounds(this, rows).isPresent();
+        return (hasRecursion && passesOnEndlessRows(rows))
+                || (inOrder && Ordering.withRounds(this, rows).isPresent());
     }
 
     /** Notes a LIMIT or OFFSET over rows that are not sorted for it. If they stem from a recursion they cannot be, since it may be endless. */
@@ -87,13 +90,19 @@ public final class Workspace {
                                 && reads(rows).get(own.id()));
     }
 
-    private static boolean passesOnEndlessRows(Node node) {
-        return switch (node) {
-            case Node.Recursive recursive -> recursive.isEndless();
-            case Node.Filter _, Node.Project _ ->
-                passesOnEndlessRows(node.inputs().getFirst());
-            default -> false;
-        };
+    private boolean passesOnEndlessRows(Node node) {
+        Boolean known = endless.get(node);
+        if (known == null) {
+            known = switch (node) {
+                case Node.Recursive recursive -> recursive.isEndless();
+                case Node.Sort _, Node.Aggregate _ -> false;
+                case Node.Gate gate -> passesOnEndlessRows(gate.input());
+                case Node.Join join when join.kind() != Kind.INNER -> passesOnEndlessRows(join.left());
+                default -> node.inputs().stream().anyMatch(this::passesOnEndlessRows);
+            };
+            endless.put(node, known);
+        }
+        return known;
     }
 
     /** Whether that is so of any part of a subquery. */

@@ -64,7 +64,11 @@ public record Equality(Expr table, Expr input) {
                 : each.stream().flatMap(List::stream).toList();
     }
 
+    /** Both are computed for every row, whatever guards them. */
     private static List<Equality> between(Expr one, Expr other, ProbeSides sides) {
+        if (Terms.isFragile(one) || Terms.isFragile(other)) {
+            return List.of();
+        }
         for (List<Expr> pair : List.of(List.of(one, other), List.of(other, one))) {
             if ((sides.isOfTable(pair.getFirst()) || Terms.isConstant(pair.getFirst()))
                     && (sides.isOfInput(pair.getLast()) || Terms.isConstant(pair.getLast()))) {

@@ -129,8 +129,8 @@ final class Windows {
         boolean partitions = workspace.isCorrelated(rows)
                 || uses.keySet().stream()
                         .anyMatch(use -> use.followsInput() && !use.partition().isEmpty());
-        Optional<Ordering> implied = given.filter(
-                order -> order.isLost() || (partitions && !order.keys().isEmpty()));
+        Optional<Ordering> implied = given.filter(_ -> !workspace.endsOnlyRowByRow(rows))
+                .filter(order -> order.isLost() || (partitions && !order.keys().isEmpty()));
         Node source = given.map(Ordering::rows).orElse(rows);
         Projection columns = new Projection(workspace).keep(source.columns());
         Map<Arrangement, Map<Ref, WindowCall>> arranged = new LinkedHashMap<>();
