@@ -87,7 +87,7 @@ from all but its voter, so that only the deposed one is heard. It tears all 100 
 
 Between the probes on either side of an instant, at most a few seconds apart, two clocks do not part by more than 200
 parts in a million and then come together again. The simulation plants one clock fault a run, so it does not test two
-that cancel. A clock that stalls makes `age_ms` too small by the length of the stall, though on Linux [not when the machine is suspended](bugs/15b-suspended-machine.md).
+that cancel, which [can tear a cut](bugs/k16-clock-faults-that-cancel.md). A clock that stalls makes `age_ms` too small by the length of the stall, though on Linux [not when the machine is suspended](bugs/15b-suspended-machine.md).
 
 ## `refresh=wait_for` on other nodes
 

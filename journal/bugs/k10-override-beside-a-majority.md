@@ -7,10 +7,11 @@
 **Cause.** Two seconds of silence on its own direct links counted as death.
 
 **Fix.** The command waits until its node's lease on queries has lapsed. Meanwhile, and once afterwards, it asks every node in reach for a state that a quorum has just confirmed. Any such state refuses it.
+At first each node had 1 s to answer, and a model's independent test split a cluster over a slower link (`repro/override_beside_a_slow_majority.py`).
 
 **Test.** `TwoHistoriesTest.anOverrideDuringABriefPartitionChangesNothing`. Only the script has a fourth node.
 
-**Cost.** The command takes a second longer, or up to 12 s just after the loss. Waiting for the write lease would only move the line, by 50 s of outage.
+**Cost.** The command takes 4 s longer, or up to 15 s just after the loss. Waiting for the write lease would only move the line, by 50 s of outage.
 
 **What no fix can close.** Behind a whole and lasting partition, the node sees exactly what it would if the majority were dead, where the command must work. And the majority sees one dead node, beside which it must serve (promise 6).
 So both go on (`lasting`). Documents are safe so far, since each group has its majority on one side at most. Giving a side up takes `rejoin`, which moves its replicas to `forgotten/`, where `cutline salvage` reads them.

@@ -22,6 +22,9 @@ public final class Turnstile {
     /** A node that is changing says so at once. One that has no leader says nothing. */
     private static final Duration OBJECTION_TIMEOUT = Duration.ofSeconds(1);
 
+    /** The 2 s within which a node counts as in reach, and the time for its own call to the leader. */
+    private static final Duration CONFIRMATION_TIMEOUT = Duration.ofMillis(3500);
+
     /** By address, since calls by name do not pass between histories. It gives a state that a quorum has just confirmed. */
     static final Rpc<Rpc.Empty, ClusterState> CURRENT =
             Rpc.of("history.current", Rpc.Lane.CONTROL, Rpc.Empty.class, ClusterState.class);
@@ -55,7 +58,7 @@ public final class Turnstile {
     CompletableFuture<List<ClusterState>> confirmedTo(Collection<String> nodes) {
         List<CompletableFuture<Optional<ClusterState>>> calls = nodes.stream()
                 .map(node -> transport
-                        .call(node, CURRENT, Rpc.Empty.INSTANCE, OBJECTION_TIMEOUT)
+                        .call(node, CURRENT, Rpc.Empty.INSTANCE, CONFIRMATION_TIMEOUT)
                         .handle((state, _) -> Optional.ofNullable(state)))
                 .toList();
         return CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
