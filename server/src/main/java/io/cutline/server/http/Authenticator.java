@@ -63,7 +63,8 @@ public sealed interface Authenticator {
             if (login.length != 2) {
                 throw ErrorCode.UNAUTHENTICATED.error("send a user and a password, by Basic authentication");
             }
-            return security.users().logIn(login[0], login[1], client::requirePresent);
+            String host = client.address().replaceFirst(":\\d+$", "");
+            return security.users().logIn(login[0], login[1], host, client::requirePresent);
         }
 
         @Override

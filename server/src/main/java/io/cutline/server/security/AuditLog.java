@@ -8,29 +8,35 @@ import com.google.common.base.Ascii;
 import com.google.common.collect.Maps;
 import io.cutline.core.access.Audit;
 import java.io.IOException;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * One line of JSON for each {@link Audit.Event} on this node. Logins, changes and statements have files of their own, so that
- * a stranger who floods one cannot push the lines out of another. A line that cannot be written is counted, and its request goes on.
+ * a stranger who floods one cannot push the lines out of another. Each user's changes are also kept apart, where no other user's can push them out.
+ * A request goes on if its line cannot be written. That of a change is tried again with each later line, and any other is counted as lost.
  */
 public final class AuditLog implements AutoCloseable {
     /** Keeps nothing. */
-    public static final AuditLog OFF = new AuditLog("", Map.of());
+    public static final AuditLog OFF = new AuditLog(Path.of(""), "", 0, Map.of());
 
     /** Of a request's body. A larger one is left out. */
     public static final int MOST_BYTES_OF_A_MEMBER = 16 << 10;
 
     private static final Logger LOG = LoggerFactory.getLogger(AuditLog.class);
     private static final int MOST_CHARACTERS = 4100;
+    private static final int MOST_UNWRITTEN_CHARACTERS = 4 << 20;
 
     /** All but printable ASCII is escaped, so no reader can take part of a value for a line break or a terminal's command. */
     private static final ObjectMapper JSON =
@@ -40,14 +46,26 @@ public final class AuditLog implements AutoCloseable {
     private final Map<Audit.Event, RotatingFile> files;
     private final AtomicLong lost = new AtomicLong();
 
-    private AuditLog(String node, Map<Audit.Event, RotatingFile> files) {
+    private final Path folder;
+    private final long fileBytes;
+
+    private record Line(RotatingFile file, String text) {}
+
+    /** Of changes, oldest first. Changed only under its own lock, as is its size. */
+    private final Queue<Line> unwritten = new ConcurrentLinkedQueue<>();
+
+    private long unwrittenCharacters;
+
+    private AuditLog(Path folder, String node, long fileBytes, Map<Audit.Event, RotatingFile> files) {
+        this.folder = folder;
+        this.fileBytes = fileBytes;
         this.node = node;
         this.files = files;
     }
 
     public static AuditLog in(Path folder, String node, long fileBytes) {
         RotatingFile access = new RotatingFile(folder.resolve("access.log"), fileBytes);
-        return new AuditLog(node, Maps.toMap(List.of(Audit.Event.values()), event -> switch (event) {
+        return new AuditLog(folder, node, fileBytes, Maps.toMap(List.of(Audit.Event.values()), event -> switch (event) {
             case LOGIN, LOGIN_FAILED, DENIED -> access;
             case CHANGE -> new RotatingFile(folder.resolve("changes.log"), fileBytes);
             case STATEMENT -> new RotatingFile(folder.resolve("statements.log"), fileBytes);
@@ -68,18 +86,66 @@ public final class AuditLog implements AutoCloseable {
                             .put("address", address);
                     details.forEach((name, value) -> line.putPOJO(
                             name, value instanceof String text ? Ascii.truncate(text, MOST_CHARACTERS, "...") : value));
-                    write(files.get(event), line);
+                    write(event, line);
                 };
     }
 
-    private void write(RotatingFile file, ObjectNode line) {
+    private void write(Audit.Event event, ObjectNode line) {
         try {
-            file.append(JSON.writeValueAsString(line));
-        } catch (IOException e) {
-            long count = lost.incrementAndGet();
-            if (Long.bitCount(count) == 1) {
-                LOG.warn("Could not write to the audit log, which now lacks {} lines: {}", count, e.toString());
+            String text = JSON.writeValueAsString(line);
+            if (event == Audit.Event.CHANGE) {
+                writeInTurn(List.of(new Line(files.get(event), text), new Line(fileOfUser(line), text)));
+            } else {
+                files.get(event).append(text);
+                if (!unwritten.isEmpty()) {
+                    writeInTurn(List.of());
+                }
             }
+        } catch (IOException e) {
+            countLost(e);
+        }
+    }
+
+    /** Failures cost a user nothing, so they must not push out what it has done. */
+    private RotatingFile fileOfUser(ObjectNode change) {
+        boolean isMade = change.path("status").asText("200").equals("200")
+                && change.path("sqlstate").asText("00000").equals("00000");
+        String user = URLEncoder.encode(change.path("user").asText("-"), StandardCharsets.UTF_8);
+        return new RotatingFile(folder.resolve(isMade ? "made" : "failed").resolve(user + ".log"), fileBytes);
+    }
+
+    private void writeInTurn(List<Line> lines) {
+        long characters = lines.stream().mapToLong(line -> line.text().length()).sum();
+        synchronized (unwritten) {
+            Optional<IOException> failure = writeUnwritten();
+            if (failure.isPresent() && unwrittenCharacters + characters > MOST_UNWRITTEN_CHARACTERS) {
+                countLost(failure.get());
+                return;
+            }
+            unwritten.addAll(lines);
+            unwrittenCharacters += characters;
+            if (failure.isEmpty()) {
+                writeUnwritten().ifPresent(e -> LOG.warn("Changes wait in memory for the audit log: {}", e.toString()));
+            }
+        }
+    }
+
+    private Optional<IOException> writeUnwritten() {
+        while (!unwritten.isEmpty()) {
+            try (RotatingFile file = unwritten.element().file()) {
+                file.append(unwritten.element().text());
+            } catch (IOException e) {
+                return Optional.of(e);
+            }
+            unwrittenCharacters -= unwritten.remove().text().length();
+        }
+        return Optional.empty();
+    }
+
+    private void countLost(IOException cause) {
+        long count = lost.incrementAndGet();
+        if (Long.bitCount(count) == 1) {
+            LOG.warn("Could not write to the audit log, which now lacks {} lines: {}", count, cause.toString());
         }
     }
 
@@ -89,6 +155,7 @@ public final class AuditLog implements AutoCloseable {
 
     @Override
     public void close() {
+        writeInTurn(List.of());
         files.values().forEach(RotatingFile::close);
     }
 }

@@ -22,7 +22,6 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Semaphore;
 import java.util.function.Predicate;
 
 /** Who may log in to this node: the first user, and those in the metadata. Thread-safe. */
@@ -64,8 +63,7 @@ public final class Users {
     private final Cache<HashCode, Boolean> matched =
             CacheBuilder.newBuilder().maximumSize(MAX_REMEMBERED).build();
 
-    /** However many guess at once, they get one core. */
-    private final Semaphore hashing = new Semaphore(1, true);
+    private final LoginQueue hashing = new LoginQueue();
 
     private volatile Resolved resolved = new Resolved(-1, new ConcurrentHashMap<>());
 
@@ -110,7 +108,7 @@ public final class Users {
      *
      * @param checkpoint throws if the client has gone while it waited for its turn. Else those that leave would queue without limit
      */
-    public Caller logIn(String name, String password, Runnable checkpoint) {
+    public Caller logIn(String name, String password, String host, Runnable checkpoint) {
         Claim claim = claim(name);
         HashCode fingerprint = fingerprints
                 .newHasher()
@@ -118,7 +116,11 @@ public final class Users {
                 .putUnencodedChars(password)
                 .hash();
         if (matched.getIfPresent(fingerprint) == null) {
-            if (!matchesSlowly(claim.verifier(), password, checkpoint)) {
+            boolean matches = hashing.inTurn(host, name, () -> {
+                checkpoint.run();
+                return claim.verifier().matches(password);
+            });
+            if (!matches) {
                 throw claim.refusal();
             }
             matched.put(fingerprint, true);
@@ -163,16 +165,6 @@ public final class Users {
 
     private static CutlineException refusalOf(Caller caller) {
         return ErrorCode.UNAUTHENTICATED.error("password authentication failed for user \"", caller.name(), "\"");
-    }
-
-    private boolean matchesSlowly(Verifier verifier, String password, Runnable checkpoint) {
-        hashing.acquireUninterruptibly();
-        try {
-            checkpoint.run();
-            return verifier.matches(password);
-        } finally {
-            hashing.release();
-        }
     }
 
     private Caller callerOf(String name, User atLogin) {
