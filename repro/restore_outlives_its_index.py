@@ -47,13 +47,14 @@ with Cluster(1, "768m") as c:
         time.sleep(0.02)
     if AGAIN:
         status, reply = c.bulk(0, "logs-1", [(f"live{i}", {"n": -1}) for i in range(100)])
-        if status != 200 or reply["errors"]:
+        statuses = {item["index"]["status"] for item in reply.get("items", [])}
+        if statuses not in ({201}, {503}):
             end("could not stage: the feed's writes", 2)
     else:
         must("the deletion", c.call(0, "DELETE", "/logs-1"))
     say(restore.communicate()[0].strip(), "\nexit code", restore.returncode)
     if AGAIN:
-        lost = sum(c.call(0, "GET", f"/logs-1/_doc/live{i}")[0] == 404 for i in range(100))
+        lost = sum(c.call(0, "GET", f"/logs-1/_doc/live{i}")[0] == 404 for i in range(100)) if statuses == {201} else 0
         harm = f"the restore deleted {lost} confirmed writes, and exited with {restore.returncode}" if lost else ""
     else:
         status, answer = c.sql(0, "SELECT count(*) FROM logs", freshness="latest")
