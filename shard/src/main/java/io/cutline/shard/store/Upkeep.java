@@ -27,6 +27,9 @@ final class Upkeep {
     private Progress committed;
     private List<Segment> served;
 
+    /** Why a flush failed, after which the writer may hold some of the frozen memtables' rows. Under the lock. */
+    private Optional<Throwable> halfFlush = Optional.empty();
+
     /** The highest floor that any flush, merge or commit has gone by. Under the monitor. */
     private long droppedThrough;
 
@@ -50,15 +53,31 @@ final class Upkeep {
 
     void flush() throws IOException {
         try (Deferrable.Hold _ = Deferrable.lock(lock)) {
-            ShardState.Frozen frozen = state.freeze();
-            PinnedNumbers pinned = new PinnedNumbers(frozen.progress().pins());
-            for (Memtable memtable : frozen.memtables()) {
-                writer.add(memtable, pinned.floorFor(memtable, floorOf(frozen.progress())));
+            requireNoHalfFlush();
+            try {
+                flush(state.freeze());
+            } catch (IOException | RuntimeException | Error e) {
+                halfFlush = Optional.of(e);
+                throw e;
             }
-            if (!frozen.memtables().isEmpty()) {
-                publish();
-            }
-            flushed = frozen.progress();
+        }
+    }
+
+    private void flush(ShardState.Frozen frozen) throws IOException {
+        PinnedNumbers pinned = new PinnedNumbers(frozen.progress().pins());
+        for (Memtable memtable : frozen.memtables()) {
+            writer.add(memtable, pinned.floorFor(memtable, floorOf(frozen.progress())));
+        }
+        if (!frozen.memtables().isEmpty()) {
+            publish();
+        }
+        flushed = frozen.progress();
+    }
+
+    /** Work that waited for the lock gets it before the failure has stopped the shard. */
+    private void requireNoHalfFlush() throws IOException {
+        if (halfFlush.isPresent()) {
+            throw IOUtils.rethrowAlways(halfFlush.get());
         }
     }
 
@@ -82,6 +101,7 @@ final class Upkeep {
                     writer.merge(acquired.get().segments(), floorOf(durable), durable.expiredThroughMillis(), pinned);
             if (merged) {
                 try (Deferrable.Hold _ = Deferrable.lock(lock)) {
+                    requireNoHalfFlush();
                     publish();
                 }
             }
@@ -112,6 +132,7 @@ final class Upkeep {
     }
 
     private void commitFlushed() throws IOException {
+        requireNoHalfFlush();
         Progress progress = flushed;
         if (progress.equals(committed) && !writer.hasUncommittedChanges()) {
             writer.sweepArchives();
