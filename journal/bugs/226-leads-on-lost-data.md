@@ -24,10 +24,10 @@
 | `import` takes a short page for the end | [129](129-import-skips-or-revives-documents.md) |
 | An override forces healthy metadata | [K10](k10-override-beside-a-majority.md) |
 
-## Read again, and not staged
+## No bug
 
-- One false 404 for a snapshot's outcome frees nothing, since `Sweep.spare` asks twice. Two would.
-- A salvage leaves out the pins beyond a flaw [on purpose](134-salvage-drops-sound-writes.md). What a query of such a named cut then gets was not tried.
+- By reading, one false 404 for a snapshot's outcome frees nothing, since `Sweep.spare` asks twice. Two would.
+- A salvage leaves out the pins beyond a flaw [on purpose](134-salvage-drops-sound-writes.md). Staged on one node, a query of such a named cut got 503, "no longer has the cut". It would have lacked the lost entry's rows.
 
 ## Not examined
 
