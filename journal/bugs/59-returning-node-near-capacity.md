@@ -52,7 +52,7 @@ so that only traded one promise for another.
 **Cost.** A node that returns to a full cluster replays more slowly, and takes its share of scans later. A full node has up to 60 s more of unmerged segments, and keeps its log for up to 25 s longer. A node has two to four more threads.
 No format or message changed. The benchmarks were not run again.
 
-**Left.** Flushes, the commit of any one shard and the JVM's compiler, which took up to a quarter of a sound node, do not give way. If they leave less than the load needs, queries are refused: `RecoveryBacklogTest` shows that, and is expected to fail.
+**Left.** Flushes, the commit of any one shard and the JVM's compiler, which took up to a quarter of a sound node, do not give way. If they leave less than the load needs, [queries wait, and in the end are refused](#waiting-out-a-fault).
 A rebuild that outlasts the 30 s of probation is asked for scans again, and each costs a round trip. The fall in writes was not staged.
 
 **Attacked.** Someone who had not written the replay's priority timed its work on the other nodes. It kept to idle cores and its floor. But the tasks of a divided join still ran there as clients' do, which is mended.
@@ -66,3 +66,28 @@ By reading, a checkpoint holds no lock while it waits. With one replica of each 
 Many coordinators were not tried. The existing tests that changed only pass new arguments.
 
 **Attacked.** That a merge keeps only segments was read by someone else: it never used the memtables, and releases the same reference. A node of 320 MB gave no wrong answer in a minute of rewrites and scans, nor after a kill.
+
+## Waiting out a fault
+
+**Seed 12106, traced** on 2ca1bfd5, on six cores of its own. The cut of 7.7 s did not come again: the oldest was 2.2 s. From the restart of all nodes on, 2 to 17% of the cores were idle. Joins took up to 7.5 s, and the node that had last restarted
+refused two queries after the partition. So the door took the usual load for a flood, on nodes that recovery had slowed.
+
+**Fix.** For two minutes after a node is listed as down, up, restarted or draining, a query whose wait is up keeps its place for up to 6 s more (`UsualLoad`). That ends for the whole backlog once one has waited that long in vain,
+or once 32 have come faster than their shapes used to. The load is then within capacity but for the fault, so we let promise 6 go before the 2 s of promise 9.
+
+**Tried again, and taken out: beginning them beyond the window,** which keeps the letter of those 2 s. It passed the simulation. On real nodes the queries filled their memory and took over 20 s, and more failed than before.
+
+| `returning_node_slows_the_others.py`, one run each | before: failed, slowest | begun beyond the window | waiting |
+| --- | --- | --- | --- |
+| `slowed`, at 42 joins a second | 246, 7.7 s | | **0**, 10.0 s |
+| `shared`, at about 78 | 833, 3.6 s | 992, over 20 s | 735, 9.1 s |
+| `shared`, at 81, partly beside a build | | | 1,191, 8.9 s |
+| `shared`, at 66, on a busy machine where the capacity drifted from 81 to 67 | 754, 3.8 s | | 806, 10.1 s |
+
+The runs that waited lacked only the rule that a long query counts as four of those 32. With no option the script said `ok` before this fix, twice. Seed 12106 passed twice on the variant that was taken out.
+
+**Tests.** `RecoveryBacklogTest`: about 500 refusals if the door hears of no fault, and none if it does.
+
+**Cost.** Beside a fault, a refusal can come after 8 s in place of 2. A simulated flood of heavy queries then has a p99 up to a quarter longer. No format changed.
+
+**Left.** With `shared`, the returning node takes half of the others' cores for some 25 s, at nine tenths of their capacity. No bounded wait covers that, so the script still says `BUG`. Its compiler and its catching up would have to give way to other processes.

@@ -20,5 +20,7 @@ In the logs of quicker ones, the time was spread over a dozen steps in Ratis, mo
 
 **On one-core machines,** with leads going back only after 30 s, two rounds of hand-overs among [256](../256-nodes.md) aged cuts to 1.8 and 1.4 s, from the usual 0.8. Their heirs had not restarted, so waiting for warmth is not enough there.
 
+**A later attempt to stage it failed.** Three trained nodes on two nearly full cores went through three kills and returns, with three groups, beside up to 20 joins and 1,000 writes a second. The oldest cut in the 40 s after each was 0.7 to 0.8 s. Nothing had been mended, and nothing was changed.
+
 **Leads, not tried.** A leader that has stepped down could still vouch for instants before its last confirmation began, which would save a round or two. An heir could vouch for instants before it led, if it had already applied all that it inherited. That would save about 0.3 s, too little for the slow elections, and it changes the proof that cuts are whole.
 Or leads could go back later, when the node is warm: no election of a second round took over 0.6 s. And by reading, a leader that leaves its group in a move hands over at once, not in the common round, which may have had a part in seed 22.

@@ -11,10 +11,12 @@ import io.cutline.core.access.Limit;
 import io.cutline.core.cpu.QueueDelay;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.exec.admission.Ticket.State;
+import io.cutline.net.state.NodeInfo;
 import io.cutline.net.state.Timings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
@@ -57,7 +59,10 @@ public final class Admission {
     /** With more coordinators than this, each has a share of the least windows, or together they would never close. */
     private static final double FEW_COORDINATORS = 24;
 
-    private static final int SHAPES_KEPT = 4096;
+    static final int SHAPES_KEPT = 4096;
+
+    /** A session that allows less than this would rather fail than wait. */
+    private static final Duration LEAST_EXCUSED_WAIT = Duration.ofSeconds(1);
 
     /** A new shape is taken to be short, as a new task is. */
     private static final Cost UNKNOWN = new Cost(0, Duration.ofMillis(10).toNanos());
@@ -77,6 +82,7 @@ public final class Admission {
     private final Scheduler clock;
     private final Supplier<QueueDelay> ownDelay;
     private final ColdStart coldStart;
+    private final UsualLoad usualLoad = new UsualLoad();
     private final QueueDelays delays = new QueueDelays();
     private final Lane shortLane;
     private final Lane longLane;
@@ -114,6 +120,11 @@ public final class Admission {
         shortLane.window.setCaution(timings.areSparing() ? LONG_CAUTION : Duration.ZERO);
     }
 
+    /** Takes note of the nodes as the metadata lists them now. */
+    public synchronized void see(Map<String, NodeInfo> nodes) {
+        usualLoad.see(nodes, now());
+    }
+
     private int shareOf(int queries) {
         return (int) Math.ceil(share * queries);
     }
@@ -136,6 +147,7 @@ public final class Admission {
                     .orElse(!longLane.hasRoom() && longLane.running.size() >= MANY_LONG_QUERIES);
             Lane lane = isLong ? longLane : shortLane;
             Ticket ticket = new Ticket(this, shape, known.orElse(UNKNOWN).cpuNanos(), now());
+            usualLoad.noteArrival(shape, now());
             if (lane.waiting() == 0 && lane.hasRoom()) {
                 run(ticket, lane);
                 ticket.admitted.complete(null);
@@ -144,7 +156,8 @@ public final class Admission {
             Lane.Queue queue = lane.queueFor(ticket);
             if (maxWait.isZero()
                     || !queue.wouldOutlast(maxWait.toNanos(), now())
-                    || coldStart.excuses(now(), maxWait, running(), now())) {
+                    || waitsOutAFault(ticket, maxWait)
+                    || beginsCold(ticket, maxWait)) {
                 coldStart.noteQueue(waiting(), now());
                 queue.add(ticket);
                 ticket.state = new State.Waiting(
@@ -208,13 +221,33 @@ public final class Admission {
                 " ms)");
     }
 
+    private static boolean mayBeExcused(Duration maxWait) {
+        return maxWait.compareTo(LEAST_EXCUSED_WAIT) >= 0;
+    }
+
+    private boolean waitsOutAFault(Ticket ticket, Duration maxWait) {
+        // Its shape may have been new when it came.
+        boolean isLong = costs.asMap().getOrDefault(ticket.shape, UNKNOWN).cpuNanos() > LONG_CPU_NANOS;
+        return mayBeExcused(maxWait)
+                && usualLoad.excuses(ticket.shape, isLong, now() - ticket.sinceNanos - maxWait.toNanos(), now());
+    }
+
+    private boolean beginsCold(Ticket ticket, Duration maxWait) {
+        return mayBeExcused(maxWait) && coldStart.excuses(ticket.sinceNanos, running(), now());
+    }
+
     private void expire(Ticket ticket, Lane lane, Duration maxWait) {
         boolean excused;
         synchronized (this) {
             if (!(ticket.state instanceof State.Waiting waiting)) {
                 return;
             }
-            excused = coldStart.excuses(ticket.sinceNanos, maxWait, running(), now());
+            if (waitsOutAFault(ticket, maxWait)) {
+                ticket.state = new State.Waiting(
+                        waiting.queue(), clock.schedule(UsualLoad.GRACE, () -> expire(ticket, lane, maxWait)));
+                return;
+            }
+            excused = beginsCold(ticket, maxWait);
             leave(ticket, new State.Closed());
             if (excused) {
                 run(ticket, lane);

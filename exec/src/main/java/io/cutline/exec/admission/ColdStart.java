@@ -21,9 +21,6 @@ public final class ColdStart {
 
     private static final double BACKLOG_NANOS = Duration.ofSeconds(6).toNanos();
 
-    /** A session that allows less than this would rather fail than wait. */
-    private static final Duration LEAST_WAIT = Duration.ofSeconds(1);
-
     private long ended;
     private long endedBeforeQueue;
     private OptionalLong queuedNanos = OptionalLong.empty();
@@ -73,8 +70,8 @@ public final class ColdStart {
     }
 
     /** Whether a query that came then, and has waited for as long as it may, should begin beside those that are running. */
-    boolean excuses(long cameNanos, Duration maxWait, int running, long nowNanos) {
-        if (!(isEarly(cameNanos) || catchingUp) || isOver(nowNanos) || maxWait.compareTo(LEAST_WAIT) < 0) {
+    boolean excuses(long cameNanos, int running, long nowNanos) {
+        if (!(isEarly(cameNanos) || catchingUp) || isOver(nowNanos)) {
             return false;
         }
         double perNano = (double) (ended - endedBeforeQueue) / Math.max(1, nowNanos - queuedNanos.orElseThrow());

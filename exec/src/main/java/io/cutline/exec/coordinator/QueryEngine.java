@@ -52,7 +52,7 @@ public final class QueryEngine implements Engine, AutoCloseable {
         }
     }
 
-    private static final Duration COUNT_COORDINATORS_EVERY = Duration.ofSeconds(5);
+    private static final Duration LOOK_AT_NODES_EVERY = Duration.ofSeconds(1);
 
     private final Coordinator coordinator;
     private final MemoryPool pool;
@@ -78,12 +78,13 @@ public final class QueryEngine implements Engine, AutoCloseable {
         worker.serve(host.transport());
         admission = new Admission(
                 host.transport().self(), settings.cores(), host.scheduler(), cpu::delay, ColdStart.ofFreshNode());
-        host.scheduler().repeat(COUNT_COORDINATORS_EVERY, () -> {
+        host.scheduler().repeat(LOOK_AT_NODES_EVERY, () -> {
             ClusterState state = host.catalog().state();
             admission.shareAmong(state.nodes().values().stream()
                     .filter(node -> node.up() && node.traits().coordinates())
                     .count());
             admission.pace(Timings.of(state));
+            admission.see(state.nodes());
         });
         var exchanges = new ExchangeManager(
                 host.health(), host.scheduler(), host.catalog(), settings.branching(), admission::heard);
