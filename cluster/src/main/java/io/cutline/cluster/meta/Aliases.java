@@ -50,9 +50,7 @@ final class Aliases {
     }
 
     private static void check(ClusterState state, IndexInfo index, Multiset<String> writers) {
-        if (index.aliases().size() > IndexInfo.MAX_ALIASES) {
-            throw ErrorCode.BAD_REQUEST.error("an index may have ", IndexInfo.MAX_ALIASES, " aliases");
-        }
+        IndexInfo.requireFewAliases(index.aliases().size());
         if (state.indices().values().stream().anyMatch(each -> each.aliases().containsKey(index.name()))) {
             throw ErrorCode.BAD_INDEX_NAME.error("Invalid index name [", index.name(), "], already exists as alias");
         }

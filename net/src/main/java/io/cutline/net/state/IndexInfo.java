@@ -181,4 +181,10 @@ public record IndexInfo(
         }
         throw new IllegalArgumentException("index %s has no shard %d".formatted(name, shard));
     }
+
+    public static void requireFewAliases(int count) {
+        if (count > MAX_ALIASES) {
+            throw ErrorCode.BAD_REQUEST.error("an index may have ", MAX_ALIASES, " aliases");
+        }
+    }
 }

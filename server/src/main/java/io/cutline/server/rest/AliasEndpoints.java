@@ -53,6 +53,8 @@ public final class AliasEndpoints {
 
     /** The {@code aliases} of an index that is being created. */
     static List<AliasChange> parse(String index, ObjectNode aliases) {
+        // Before they are added, since each addition copies those before it.
+        IndexInfo.requireFewAliases(aliases.size());
         return aliases.propertyStream()
                 .map(alias ->
                         new AliasChange(addition(Json.asObject(alias.getValue(), "an alias")), index, alias.getKey()))

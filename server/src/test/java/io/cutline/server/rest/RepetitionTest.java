@@ -8,6 +8,7 @@ import io.cutline.core.access.Caller;
 import io.cutline.server.http.Json;
 import io.cutline.server.http.Reply;
 import io.cutline.server.http.Request;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -28,5 +29,18 @@ class RepetitionTest {
         table.add(1, "SELECT");
         Request request = new Request(Map.of("h", "sql,id,sql"), new byte[0], null, null, Caller.UNRESTRICTED, false);
         assertThat(table.toReply(request)).isEqualTo(new Reply.Text("text/plain; charset=UTF-8", "SELECT 1\n"));
+    }
+
+    @Test
+    void aNewIndexsAliasesAreCountedBeforeAnyIsAdded() {
+        var request = Json.object();
+        var aliases = request.putObject("aliases");
+        for (int i = 0; i < 1000; i++) {
+            aliases.putObject("a" + i);
+        }
+        assertThat(IndexDefinition.of("t", List.of(), request).aliases()).hasSize(1000);
+        aliases.putObject("more");
+        assertThatThrownBy(() -> IndexDefinition.of("t", List.of(), request))
+                .hasMessageContaining("may have 1000 aliases");
     }
 }
