@@ -121,13 +121,21 @@ final class Heartbeats {
     }
 
     /** The nodes that have been down for this long, or have been unable to write. */
-    Set<String> goneFor(Duration time, ClusterState state, long nowNanos) {
+    Set<String> goneFor(Duration time, Absences absences, ClusterState state, long nowNanos) {
         long unwritableMillis =
                 Math.max(time.toMillis(), MembershipTimeouts.of(state).down().toMillis());
         return state.nodes().keySet().stream()
-                .filter(node -> (!state.isUp(node) && silenceNanos(node, nowNanos) >= time.toNanos())
+                .filter(node -> (!state.isUp(node) && awayNanos(node, absences, state, nowNanos) >= time.toNanos())
                         || (beats.containsKey(node) && beats.get(node).unwritableMillis() >= unwritableMillis))
                 .collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    /** The node may have come back while nobody listened, so earlier time counts only once it has had the chance to say so. */
+    private long awayNanos(String node, Absences absences, ClusterState state, long nowNanos) {
+        long silence = silenceNanos(node, nowNanos);
+        return silence < patienceNanos(state.nodes().get(node), MembershipTimeouts.of(state))
+                ? silence
+                : Math.max(silence, absences.nanosOf(node, nowNanos));
     }
 
     /** The nodes that are listed as up, and last said that their disks were slow, hung or failing. */

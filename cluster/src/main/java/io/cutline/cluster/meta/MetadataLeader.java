@@ -53,6 +53,7 @@ final class MetadataLeader {
     private final long term;
     private final Scheduler scheduler;
     private final Duration rebuildAfter;
+    private final Absences absences;
     private final RandomGenerator random;
     private final long reign;
     private final Continuity continuity;
@@ -85,6 +86,7 @@ final class MetadataLeader {
             long term,
             Scheduler scheduler,
             Duration rebuildAfter,
+            Absences absences,
             Duration writeLease,
             RandomGenerator random,
             StateKeeper keeper) {
@@ -92,6 +94,7 @@ final class MetadataLeader {
         this.term = term;
         this.scheduler = scheduler;
         this.rebuildAfter = rebuildAfter;
+        this.absences = absences;
         this.random = random;
         lastTickNanos = scheduler.nanoTime();
         reviewedNanos = lastTickNanos;
@@ -342,7 +345,7 @@ final class MetadataLeader {
         PlanInput input = new PlanInput(
                 state.version(),
                 new PlacementPlanner.Conditions(
-                        heartbeats.goneFor(rebuildAfter, state, now),
+                        heartbeats.goneFor(rebuildAfter, absences, state, now),
                         doubtful,
                         starved,
                         Rooms.thatMatter(heartbeats.rooms(state)),

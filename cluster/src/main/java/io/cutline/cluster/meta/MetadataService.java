@@ -35,6 +35,7 @@ public final class MetadataService implements MetadataBlob {
     private final RandomGenerator random;
     private final StateKeeper keeper;
     private final Throng throng = new Throng();
+    private final Absences absences = new Absences();
     private volatile boolean halted;
     private volatile List<Doubt> doubts = List.of();
     private volatile Optional<MetadataReplica> replica = Optional.empty();
@@ -143,6 +144,7 @@ public final class MetadataService implements MetadataBlob {
 
     private void tick() {
         replica.ifPresent(open -> open.doubtfulGroups().look(scheduler.nanoTime()));
+        replica.ifPresent(open -> absences.look(open.state(), scheduler.nanoTime()));
         leader().ifPresent(MetadataLeader::tick);
         Optional<Continuity> continuity = leader.map(MetadataLeader::continuity);
         halted = continuity.flatMap(Continuity::halt).isPresent();
@@ -167,7 +169,7 @@ public final class MetadataService implements MetadataBlob {
             replica.ifPresent(open -> open.leadingTerm().ifPresent(term -> {
                 LOG.info("Leading the metadata in term {}", term);
                 leader = Optional.of(
-                        new MetadataLeader(open, term, scheduler, rebuildAfter, writeLease, random, keeper));
+                        new MetadataLeader(open, term, scheduler, rebuildAfter, absences, writeLease, random, keeper));
             }));
         }
         return leader;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cutline.net.state.ClusterState;
 import io.cutline.net.state.GroupInfo;
 import io.cutline.net.state.NodeInfo;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -47,6 +48,26 @@ class HeartbeatsTest {
         assertThat(heartbeats.corrections(state, 2)).containsExactly(moved.withSupplanting(true));
         assertThat(heartbeats.corrections(state.withNodes(Map.of("a", moved)), 3))
                 .containsExactly(newcomer);
+    }
+
+    @Test
+    void timeAwayOutlastsAnElectionButNotAReturn() {
+        Duration minute = Duration.ofMinutes(1);
+        NodeInfo node = new NodeInfo("a", "here:1", "", "", "", true, false);
+        ClusterState down = new ClusterState(1, Map.of("a", node.asDown()), Map.of());
+        Absences absences = new Absences();
+        absences.look(down, 0);
+        long elected = minute.toNanos();
+        long listened = elected + PACE.down().toNanos();
+        Heartbeats heartbeats = new Heartbeats(elected);
+
+        assertThat(heartbeats.goneFor(minute, absences, down, listened - 1)).isEmpty();
+        assertThat(heartbeats.goneFor(minute, absences, down, listened)).containsExactly("a");
+
+        absences.look(new ClusterState(2, Map.of("a", node), Map.of()), elected);
+        ClusterState downAgain = new ClusterState(3, down.nodes(), Map.of());
+        absences.look(downAgain, elected);
+        assertThat(heartbeats.goneFor(minute, absences, downAgain, listened)).isEmpty();
     }
 
     private static MetadataCalls.Poll pollOf(NodeInfo node) {
