@@ -88,7 +88,7 @@ again killed nodes in the middle of moves. It ended right at 151,000, with no re
 ## Known limits
 
 - A copy that keeps failing on a node that is up is moved only if [the whole disk takes no write](bugs/50-admitted-limits.md). Otherwise drain the node.
-- The time that a node has been away starts again when the metadata's leader changes.
+- A leader of the metadata counts a node's time away [only from its own start](bugs/225-rebuilds-that-wait.md).
 
 ## Hand-overs at bad moments
 
@@ -105,4 +105,4 @@ The planner counted replicas, and knew nothing of bytes. At the real size a repl
 Every ten seconds a node measures its free space and its replicas of over 16 MB, and its polls carry that. A replica goes only where the largest of its copies fits, beside those that are on their way or not yet reported.
 Saved join indices count as room, since they are deleted when the disk fills. `RoomsTest` stages it on the planner. It has not been run on real full disks.
 
-Keeping the sizes in the metadata would have made a log entry of each. Letting a node refuse a replica would have left the planner choosing that node again. A new index is still placed by counts alone, and health does not say that a rebuild waits for room.
+Keeping the sizes in the metadata would have made a log entry of each. Letting a node refuse a replica would have left the planner choosing that node again. A new index is still placed by counts alone.

@@ -2,7 +2,9 @@ package io.cutline.cluster.admin;
 
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
+import io.cutline.cluster.disk.DiskRoom;
 import io.cutline.cluster.placement.InitialPlacement;
+import io.cutline.cluster.placement.Shortages;
 import io.cutline.cluster.recovery.ReplicaCalls.NodeReport;
 import io.cutline.cluster.recovery.ReplicaReport;
 import io.cutline.net.state.ClusterState;
@@ -65,10 +67,18 @@ final class Diagnosis {
                 Streams.concat(
                                 fatal.stream(),
                                 lesser.stream(),
+                                shortages(),
                                 differentZoneRules(),
                                 forgottenReplicas(),
                                 unfinishedIndices())
                         .toList());
+    }
+
+    /** They change no colour: a missing replica is yellow already, and a drain that waits lacks none. */
+    private Stream<String> shortages() {
+        Map<String, DiskRoom> rooms = new TreeMap<>();
+        survey.reports().forEach((node, report) -> report.room().ifPresent(room -> rooms.put(node, room)));
+        return new Shortages(state, rooms).describe();
     }
 
     /** It changes no colour, since a change of JDK goes node by node, and waits for green after each. */
@@ -109,6 +119,8 @@ final class Diagnosis {
                     "index [%s] waits for files that are damaged or missing. Put them back, or start the nodes that are away. "
                                     .formatted(index.name())
                             + "To go on with what is left, run: cutline admin accept-data-loss " + index.name());
+        } else {
+            examineVoters(index);
         }
         int wanted = index.settings().replicas() + 1;
         for (GroupInfo group : index.groups()) {
@@ -125,6 +137,20 @@ final class Diagnosis {
                     replicas.add(unassigned(index, shard));
                 }
             }
+        }
+    }
+
+    private void examineVoters(IndexInfo index) {
+        List<String> unlisted = index.groups().stream()
+                .flatMap(group -> survey.unlistedVoters(group).stream())
+                .distinct()
+                .sorted()
+                .toList();
+        if (!unlisted.isEmpty()) {
+            fatal.add(
+                    ("index [%s] waits for replicas on %s, which only another history of the metadata had. Once every node that "
+                                    + "can has rejoined, go on with what is left: cutline admin accept-data-loss %s")
+                            .formatted(index.name(), unlisted, index.name()));
         }
     }
 

@@ -44,6 +44,28 @@ record Survey(ClusterState state, boolean current, Map<String, ReplicaCalls.Node
                         node -> running(group, node).orElseThrow().status().term()));
     }
 
+    /**
+     * The voters that a group without a leader waits for, and that the metadata gives no replica of it. Another history of the metadata
+     * made them voters. A replica that has missed a move also names such nodes, so only the newest log of a majority counts.
+     */
+    List<String> unlistedVoters(GroupInfo group) {
+        if (!current
+                || leader(group).isPresent()
+                || intact(group, group.members()).size() * 2 <= group.members().size()) {
+            return List.of();
+        }
+        return intact(group, group.hosts()).stream()
+                .max(Comparator.comparing(
+                        node -> sighting(group, node),
+                        Comparator.comparingLong(RaftReplica.Sighting::term)
+                                .thenComparingLong(RaftReplica.Sighting::lastIndex)))
+                .filter(node -> reports.get(node).stateVersion() <= state.version())
+                .stream()
+                .flatMap(node -> sighting(group, node).members().stream())
+                .filter(voter -> !group.voterHosts().contains(voter))
+                .toList();
+    }
+
     /** The hosts on which the group could go on. Learners make up for lost voters, those that have applied most first. */
     List<String> survivors(GroupInfo group) {
         List<String> voters = intact(group, group.voterHosts());

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -90,7 +91,9 @@ public final class IndexRules {
                 .flatMap(group -> group.planned().stream())
                 .collect(Collectors.groupingBy(node -> node, Collectors.counting()));
         index.groups().stream().flatMap(group -> group.planned().stream()).forEach(node -> {
-            NodeTraits traits = state.nodes().get(node).traits();
+            NodeTraits traits = Optional.ofNullable(state.nodes().get(node))
+                    .map(NodeInfo::traits)
+                    .orElse(NodeTraits.DEFAULT);
             if (!traits.canRun(held.get(node))) {
                 throw tooManyGroups("node [" + node + "]", held.get(node), traits.mostGroups());
             }

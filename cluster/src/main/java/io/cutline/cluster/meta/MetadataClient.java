@@ -544,6 +544,10 @@ public final class MetadataClient implements Catalog {
         room = measured;
     }
 
+    public Optional<DiskRoom> reportedRoom() {
+        return room;
+    }
+
     /** Likewise. See {@link MetadataCalls.Poll#stalled}. */
     public void reportStalled(Set<UUID> groups) {
         stalled = groups;

@@ -3,6 +3,7 @@ package io.cutline.cluster.meta;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
+import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.wire.Measure;
@@ -59,8 +60,20 @@ final class MetadataRoom {
         if (command instanceof Command.ChangeAccess && ofAccess(after) > Math.max(mostForAccess, ofAccess(before))) {
             return refusal("all users and roles", mostForAccess);
         }
+        try {
+            checkRoomForNewGroups(before, after);
+        } catch (CutlineException e) {
+            return Optional.of(new MetadataMachine.Refused(e.code(), e.getMessage()));
+        }
         pending.put(id, command);
         return Optional.empty();
+    }
+
+    /** Their senders have checked too, but knew nothing of each other. */
+    private static void checkRoomForNewGroups(ClusterState before, ClusterState after) {
+        after.indices().values().stream()
+                .filter(index -> before.index(index.name()).isEmpty())
+                .forEach(index -> IndexRules.checkRoomForGroups(after.withoutIndex(index.name()), index));
     }
 
     synchronized void settle(UUID id) {

@@ -71,9 +71,7 @@ public final class PlacementPlanner {
         allReplicas = NodeCounts.replicas(state.dataGroups());
         allLeaders = NodeCounts.leaders(state.dataGroups());
         arrivals = new Arrivals(state.dataGroups().filter(this::canMove).toList(), conditions.stalled());
-        rooms = new Rooms(conditions.rooms());
-        // A replica that has just arrived may not be in its node's report yet.
-        state.dataGroups().forEach(group -> group.planned().forEach(node -> rooms.noteArrival(group, node)));
+        rooms = new Rooms(state, conditions.rooms());
         state.dataGroups()
                 .forEach(group -> group.target().stream()
                         .filter(dataTakers::contains)
@@ -305,6 +303,7 @@ public final class PlacementPlanner {
         Learners learners = group.learners();
         if (learners.target().contains(from)) {
             return choice.bestLearner(group, learners.target())
+                    .filter(choice::isBelowLimit)
                     .filter(to -> choice.replicas().improvesByMoving(from, to))
                     .map(to -> group.withLearners(learners.movingTo(replacing(learners.target(), from, to))));
         }
@@ -313,6 +312,7 @@ public final class PlacementPlanner {
         return promotable(group, staying)
                 .filter(to -> relief.applyAsInt(to) > 0)
                 .or(() -> choice.best(group, staying)
+                        .filter(choice::isBelowLimit)
                         .filter(to -> relief.applyAsInt(to) > 0
                                 || (relief.applyAsInt(to) == 0
                                         && choice.replicas().improvesByMoving(from, to))))

@@ -1,6 +1,7 @@
 package io.cutline.cluster.placement;
 
 import io.cutline.cluster.disk.DiskRoom;
+import io.cutline.net.state.ClusterState;
 import io.cutline.net.state.GroupInfo;
 import java.util.HashMap;
 import java.util.Map;
@@ -12,11 +13,13 @@ public final class Rooms {
     private final Map<UUID, Long> groupBytes = new HashMap<>();
     private final Map<String, Long> arrivingBytes = new HashMap<>();
 
-    Rooms(Map<String, DiskRoom> reported) {
+    Rooms(ClusterState state, Map<String, DiskRoom> reported) {
         this.reported = reported;
         reported.values()
                 .forEach(room ->
                         room.replicaBytes().forEach((group, bytes) -> groupBytes.merge(group, bytes, Math::max)));
+        // A replica that has just arrived may not be in its node's report yet.
+        state.dataGroups().forEach(group -> group.planned().forEach(node -> noteArrival(group, node)));
     }
 
     /** None, while every node has room for all that it could be sent at once. Plans then need not be made anew with each report. */

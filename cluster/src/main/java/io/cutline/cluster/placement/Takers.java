@@ -2,6 +2,7 @@ package io.cutline.cluster.placement;
 
 import io.cutline.net.state.ClusterState;
 import io.cutline.net.state.GroupInfo;
+import io.cutline.net.state.NodeInfo;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -59,16 +60,28 @@ final class Takers {
      * of nodes share data. Empty also while that node is busy: settling for a heavier one would mean moving the replica twice.
      */
     Optional<String> best(GroupInfo group, List<String> staying) {
-        return best(group, staying, node -> !group.planned().contains(node) && rooms.fits(group, node));
+        return best(group, staying, node -> !group.planned().contains(node) && canTake(group, node));
     }
 
     /** The node for a new learner: the lightest, in any zone. A voter that is leaving is not one, as it has yet to be removed. */
     Optional<String> bestLearner(GroupInfo group, List<String> learners) {
         List<String> voters = group.voterHosts();
         return best(
-                group,
-                List.of(),
-                node -> !voters.contains(node) && !learners.contains(node) && rooms.fits(group, node));
+                group, List.of(), node -> !voters.contains(node) && !learners.contains(node) && canTake(group, node));
+    }
+
+    /** Whether one more group would keep the node within its limit. Only a repair goes beyond that. */
+    boolean isBelowLimit(String node) {
+        return state.nodes().get(node).traits().canRun(replicas.overall().get(node) + 1L);
+    }
+
+    private boolean canTake(GroupInfo group, String node) {
+        return rooms.fits(group, node) && canBearAnother(state.nodes().get(node), replicas.overall());
+    }
+
+    /** A node's limit on groups takes half of its resources. A repair may go on to three quarters, since a missing replica is a risk too. */
+    static boolean canBearAnother(NodeInfo node, NodeCounts held) {
+        return node.traits().canRun(Math.ceilDiv(2 * (held.get(node.name()) + 1L), 3));
     }
 
     private Optional<String> best(GroupInfo group, List<String> staying, Predicate<String> outside) {
@@ -80,8 +93,15 @@ final class Takers {
         Set<String> familiar = staying.isEmpty() ? Set.of() : completions.getOrDefault(Set.copyOf(staying), Set.of());
         return Stream.concat(
                         familiar.stream().filter(outside),
-                        zones.values().stream().flatMap(zone -> zone.stream().filter(outside).findFirst().stream()))
+                        zones.values().stream()
+                                .flatMap(zone -> zone.stream()
+                                        .filter(outside)
+                                        .filter(this::isBelowLimit)
+                                        .findFirst()
+                                        .or(() -> zone.stream().filter(outside).findFirst())
+                                        .stream()))
                 .min(Comparator.<String>comparingInt(node -> Zones.crowding(state, node, staying))
+                        .thenComparing(node -> !isBelowLimit(node))
                         .thenComparing(replicas.lightestFirst())
                         .thenComparing(node -> !familiar.contains(node))
                         .thenComparing(arrivals.fewestFirst()))

@@ -1,5 +1,6 @@
 package io.cutline.cluster.recovery;
 
+import io.cutline.cluster.disk.DiskRoom;
 import io.cutline.cluster.meta.LossPlan;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Transport;
@@ -36,7 +37,8 @@ public final class ReplicaCalls {
             @Added(tag = 6, skippable = true) List<Doubt> doubts,
             @Added(tag = 20, skippable = true) int newestLevel,
             @Since(8) @Added(tag = 21, skippable = true) List<String> forgotten,
-            @Since(8) @Added(tag = 29, skippable = true) Optional<String> zoneRules) {
+            @Since(8) @Added(tag = 29, skippable = true) Optional<String> zoneRules,
+            @Since(8) @Added(tag = 30, skippable = true) Optional<DiskRoom> room) {
         public NodeReport {
             newestLevel = Math.max(newestLevel, WireLevel.OLDEST);
         }
@@ -47,18 +49,20 @@ public final class ReplicaCalls {
                 Map<UUID, ReplicaReport> replicas,
                 List<Doubt> doubts,
                 int newestLevel,
-                List<String> forgotten) {
+                List<String> forgotten,
+                Optional<DiskRoom> room) {
             this(
                     stateVersion,
                     replicas,
                     doubts,
                     newestLevel,
                     forgotten,
-                    Optional.of(ZoneRulesProvider.getVersions("UTC").lastKey()));
+                    Optional.of(ZoneRulesProvider.getVersions("UTC").lastKey()),
+                    room);
         }
 
         public NodeReport(long stateVersion, Map<UUID, ReplicaReport> replicas) {
-            this(stateVersion, replicas, List.of(), WireLevel.NEWEST, List.of());
+            this(stateVersion, replicas, List.of(), WireLevel.NEWEST, List.of(), Optional.empty());
         }
     }
 

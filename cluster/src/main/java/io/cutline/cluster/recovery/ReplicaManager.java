@@ -247,7 +247,12 @@ public final class ReplicaManager implements AutoCloseable {
                                 .thenAccept(report -> reports.put(replica.getKey(), report)))
                         .toArray(CompletableFuture<?>[]::new))
                 .thenApply(_ -> new ReplicaCalls.NodeReport(
-                        context.metadata().state().version(), reports, doubts(), WireLevel.NEWEST, forgotten));
+                        context.metadata().state().version(),
+                        reports,
+                        doubts(),
+                        WireLevel.NEWEST,
+                        forgotten,
+                        context.metadata().reportedRoom()));
     }
 
     private void scrubAfter(UUID last) {

@@ -69,7 +69,7 @@ class UpgradeTest {
             transport.serve(
                     REPORT,
                     (_, _) -> CompletableFuture.completedFuture(
-                            new NodeReport(1, Map.of(), List.of(), build, List.of())));
+                            new NodeReport(1, Map.of(), List.of(), build, List.of(), Optional.empty())));
             transport.serve(LEVEL, (_, _) -> CompletableFuture.completedFuture(level.inForce()));
             upgrade = new Upgrade(
                     transport, level, folder, UpgradeTest.this::state, new StatusCollector(transport, scheduler));

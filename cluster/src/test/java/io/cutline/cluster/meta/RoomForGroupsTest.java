@@ -48,6 +48,21 @@ class RoomForGroupsTest {
     }
 
     @Test
+    void indicesThatAreCreatedTogetherCountTogether() {
+        ClusterState state = twoNodesWithRoomFor(10);
+        MetadataRoom room = new MetadataRoom(1L << 30);
+
+        assertThat(room.admit(UUID.randomUUID(), new Command.CreateIndex(index(state, "a", 16)), () -> state))
+                .isEmpty();
+        assertThat(room.admit(UUID.randomUUID(), new Command.CreateIndex(index(state, "b", 6)), () -> state))
+                .get()
+                .asString()
+                .contains("would hold 11 groups");
+        assertThat(room.admit(UUID.randomUUID(), new Command.CreateIndex(index(state, "c", 4)), () -> state))
+                .isEmpty();
+    }
+
+    @Test
     void moreReplicasAreRefusedIfTheyDoNotFit() {
         ClusterState state = twoNodesWithRoomFor(10);
 

@@ -11,6 +11,7 @@ import io.cutline.net.state.GroupInfo;
 import io.cutline.net.state.IndexInfo;
 import io.cutline.net.state.IndexSettings;
 import io.cutline.net.state.NodeInfo;
+import io.cutline.net.state.NodeTraits;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -58,6 +59,32 @@ class RoomsTest {
         assertThat(Rooms.thatMatter(rooms)).isEmpty();
         settle();
         assertThat(replicasOn(LOST)).isEmpty();
+    }
+
+    @Test
+    void aNewNodesShareEndsAtItsLimitOnGroups() {
+        createNineNodesWithSixReplicasEach();
+        nodes.put(LOST, nodes.get(LOST).asDown());
+        limit("small", 2);
+        settle();
+        assertThat(replicasOn("small")).hasSize(2);
+        assertThat(replicasOn(LOST)).isEmpty();
+    }
+
+    @Test
+    void aRebuildPassesTheLimitsByHalfAtMost() {
+        createNineNodesWithSixReplicasEach();
+        List.copyOf(nodes.keySet()).forEach(node -> limit(node, 4));
+        nodes.put(LOST, nodes.get(LOST).asDown());
+        limit("small", 2);
+        settle();
+        assertThat(replicasOn("small")).hasSize(3);
+        assertThat(replicasOn(LOST)).hasSize(3);
+    }
+
+    private void limit(String node, int groups) {
+        nodes.put(node, new NodeInfo(node, "", "", "", "", true, false, new NodeTraits(4, true, true, groups)));
+        state = state.withNodes(nodes);
     }
 
     @Test

@@ -1,0 +1,58 @@
+package io.cutline.cluster.placement;
+
+import io.cutline.cluster.disk.DiskRoom;
+import io.cutline.net.state.ClusterState;
+import io.cutline.net.state.GroupInfo;
+import io.cutline.net.state.IndexInfo;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Tells an operator which indices need a new replica that no node has room for, by the planner's rules. */
+public final class Shortages {
+    private final ClusterState state;
+    private final Set<String> takers;
+    private final Rooms rooms;
+    private final NodeCounts held;
+
+    /** @param reported by node */
+    public Shortages(ClusterState state, Map<String, DiskRoom> reported) {
+        this.state = state;
+        takers = Set.copyOf(InitialPlacement.dataTakers(state));
+        rooms = new Rooms(state, reported);
+        held = NodeCounts.replicas(state.dataGroups());
+    }
+
+    public Stream<String> describe() {
+        return state.indices().values().stream().flatMap(this::describe);
+    }
+
+    private Stream<String> describe(IndexInfo index) {
+        return index.groups().stream()
+                .filter(group ->
+                        group.planned().stream().filter(takers::contains).count()
+                                <= index.settings().replicas())
+                .flatMap(group -> shortage(group).stream())
+                .distinct()
+                .map(why -> "index [%s] waits for room for a new replica: %s".formatted(index.name(), why));
+    }
+
+    private Optional<String> shortage(GroupInfo group) {
+        if (outside(group).findAny().isEmpty()) {
+            return Optional.empty();
+        }
+        if (outside(group).noneMatch(node -> rooms.fits(group, node))) {
+            return Optional.of("it fits on no node's disk. Free space, or add a node");
+        }
+        return outside(group)
+                        .anyMatch(node -> rooms.fits(group, node)
+                                && Takers.canBearAnother(state.nodes().get(node), held))
+                ? Optional.empty()
+                : Optional.of("no node with the space can run another group. Add a node, or delete an index");
+    }
+
+    private Stream<String> outside(GroupInfo group) {
+        return takers.stream().filter(node -> !group.planned().contains(node));
+    }
+}
