@@ -12,6 +12,11 @@
   <description>The commands load, import, backup and restore, and the client that they share. It depends on no other module.</description>
 
   <dependencies>
+    <!-- Only for the rules of dynamic templates, which load must foresee. -->
+    <dependency>
+      <groupId>io.cutline</groupId>
+      <artifactId>cutline-core</artifactId>
+    </dependency>
     <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>
       <artifactId>jackson-databind</artifactId>

@@ -25,4 +25,15 @@ Some files that loaded rightly are now asked about: a list of countries with Nam
 a sheet with empty rows, a quotient of twenty digits. The check for an edition waits for a cut.
 
 **Left.** Names are still evidence: a first row that says `Name`, serial days under `amount`, or the code `1.10` under `price`, is believed. A copy with a value changed in most rows passes for new data.
+No program could tell these (`expectedToFail…` in `DataFileTest` and `LoadTest`), since each has the very bytes of a clean file that means something else:
+
+| bytes | the clean file | the other |
+| --- | --- | --- |
+| `amount`, `45297` | an amount | 6 January 2024 |
+| `price`, `1.10` | a price | a version |
+| `Name`, `Rank` | a header and one name | two words |
+| the same keys with other prices | the next day's figures | a correction |
+
+To ask about each would refuse every table of text, every price that ends in 0, and every daily file. `--type`, `--columns`, `--date-format` and `--id` say what is meant.
+
 With `--id`, a user who may not query gets no check for an edition that was loaded without it.

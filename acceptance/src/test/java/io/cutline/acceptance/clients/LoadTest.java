@@ -232,6 +232,29 @@ class LoadTest {
         assertThat(rows("SELECT count(*) FROM editions")).hasToString("[[200]]");
     }
 
+    @Test
+    void aCopyWithOtherHeadersIsRefused() throws IOException {
+        String http = cluster.node(0).http();
+        load("renamed", table("k,price,units", "%d,5,7", 0, 10), http).require();
+        assertThat(load("renamed", table("k,cost,quantity", "%d,5,7", 0, 10), http)
+                        .output())
+                .contains("--append");
+        load("renamed", table("k,cost,quantity", "%d,5,7", 10, 20), http).require();
+        assertThat(rows("SELECT count(*) FROM renamed")).hasToString("[[20]]");
+    }
+
+    @Test
+    void theSameFileUnderAnotherIdIsRefused() throws IOException {
+        String http = cluster.node(0).http();
+        Path file = Files.writeString(dir.resolve("keys.json"), "{\"k\": 1, \"item\": {\"code\": \"a\"}}");
+        load("rekeyed", file, http, "--id=item.code").require();
+        load("rekeyed", file, http, "--id=item.code").require();
+        assertThat(load("rekeyed", file, http, "--id=k").output()).contains("--append");
+        assertThat(rows("SELECT count(*) FROM rekeyed")).hasToString("[[1]]");
+        load("rekeyed", file, http, "--id=k", "--append").require();
+        assertThat(load("rekeyed", file, http, "--id=item.code").output()).contains("--append");
+    }
+
     /** It looks like the next day's figures for the same keys. */
     @Test
     void expectedToFailAnEditionThatChangesEveryRowIsRefused() throws IOException {

@@ -4,6 +4,7 @@ import io.cutline.core.Glob;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /**
@@ -22,6 +23,16 @@ public record DynamicTemplate(String json, Patterns kinds, Patterns names, Patte
             return (wanted.isEmpty() || wanted.stream().anyMatch(matches))
                     && unwanted.stream().noneMatch(matches);
         }
+    }
+
+    /** @param patterns gives those under one key of the template's JSON */
+    public static DynamicTemplate of(String json, Function<String, List<String>> patterns, List<Mapping.Field> fields) {
+        return new DynamicTemplate(
+                json,
+                new Patterns(patterns.apply("match_mapping_type"), List.of()),
+                new Patterns(patterns.apply("match"), patterns.apply("unmatch")),
+                new Patterns(patterns.apply("path_match"), patterns.apply("path_unmatch")),
+                fields);
     }
 
     public boolean appliesTo(String path, String kind) {

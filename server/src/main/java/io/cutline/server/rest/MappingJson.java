@@ -149,12 +149,7 @@ final class MappingJson {
         MappingJson parsed = new MappingJson(Mapping.EMPTY);
         parsed.addField(DynamicTemplate.STAND_IN, Json.asObject(body.path("mapping"), TEMPLATES), Map.of());
         IndexRules.checkFields(new DocumentParser(new Mapping(parsed.fields)).mapping());
-        return new DynamicTemplate(
-                named.toString(),
-                new DynamicTemplate.Patterns(kinds, List.of()),
-                new DynamicTemplate.Patterns(patterns.apply("match"), patterns.apply("unmatch")),
-                new DynamicTemplate.Patterns(patterns.apply("path_match"), patterns.apply("path_unmatch")),
-                parsed.fields);
+        return DynamicTemplate.of(named.toString(), patterns, parsed.fields);
     }
 
     private void addObject(String path, ObjectNode object) {

@@ -12,6 +12,7 @@ import java.util.stream.Collectors;
 /**
  * Notices a file that was loaded before, whole or in part, and has been edited since. Its rows have new ids, and so would count twice.
  * Two files are editions of one if half the rows of either are in the other, by the values of the columns that both have.
+ * If most names differ, as after headers were renamed, a row is its values in any order.
  */
 final class EarlierEdition {
     /** The hash of the file that a document is from. Those with other ids count as one more file. */
@@ -52,12 +53,11 @@ final class EarlierEdition {
         }
         try {
             Resemblance any = Resemblance.to(rehearsal.probes(), mappings);
-            String own = ids instanceof Ids.ByLine(String hash) ? hash : "";
-            String query =
-                    "SELECT %1$s FROM %2$s WHERE %3$s AND %1$s <> '%4$s' GROUP BY 1 ORDER BY count(*) DESC LIMIT %5$d"
-                            .formatted(FILE, table.name(), any.sql(), own, MOST_SUSPECTS);
+            String other = hasOtherId(ids);
+            String query = "SELECT %1$s FROM %2$s WHERE %3$s AND %4$s GROUP BY 1 ORDER BY count(*) DESC LIMIT %5$d"
+                    .formatted(FILE, table.name(), any.sql(), other, MOST_SUSPECTS);
             return table.column(query, any.parameters()).stream()
-                    .map(hash -> read(table, hash, mappings, rehearsal.sample()))
+                    .map(hash -> read(table, hash, other, mappings, rehearsal.sample()))
                     .toList();
         } catch (RestClient.Failure e) {
             // Such a node answers 503 for ever.
@@ -74,9 +74,22 @@ final class EarlierEdition {
         }
     }
 
-    private static EarlierEdition read(Table table, String hash, JsonNode mappings, List<String> own) {
-        String rows = "SELECT _source FROM %s WHERE %s"
-                .formatted(table.name(), hash.isEmpty() ? FILE + " = ''" : "_id LIKE '" + hash + "-%'");
+    /** The condition that this load would give a document's row another id than it has. */
+    private static String hasOtherId(Ids ids) {
+        return switch (ids) {
+            case Ids.ByLine(String hash) -> FILE + " <> '" + hash + "'";
+            case Ids.ByField(String field) -> {
+                String key = "'" + field.replace("'", "''") + "'";
+                String path = key.replaceFirst("\\.(?=[^.]*$)", "' ->> '").replace(".", "' -> '");
+                yield "(%s <> '' OR _id <> coalesce(_source ->> %s, %s))"
+                        .formatted(FILE, key, field.contains(".") ? "_source -> " + path : "NULL");
+            }
+        };
+    }
+
+    private static EarlierEdition read(Table table, String hash, String other, JsonNode mappings, List<String> own) {
+        String rows = "SELECT _source FROM %s WHERE %s AND %s"
+                .formatted(table.name(), other, hash.isEmpty() ? FILE + " = ''" : "_id LIKE '" + hash + "-%'");
         Resemblance alike = Resemblance.to(own, mappings);
         List<Object> parameters = new ArrayList<>(alike.parameters());
         parameters.add(own.stream()
@@ -116,15 +129,19 @@ final class EarlierEdition {
     }
 
     private void lookFor(RowValues row) {
-        RowValues values = row.only(shared);
+        RowValues values = comparable(row);
         if (sample.contains(values)) {
             found.add(values);
         }
     }
 
+    private RowValues comparable(RowValues row) {
+        return shared.isEmpty() ? row.withoutNames() : row.only(shared);
+    }
+
     private Set<RowValues> inSharedColumns(List<RowValues> rows) {
         return rows.stream()
-                .map(row -> row.only(shared))
+                .map(this::comparable)
                 .filter(row -> !row.byName().isEmpty())
                 .collect(Collectors.toSet());
     }

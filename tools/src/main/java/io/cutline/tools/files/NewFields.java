@@ -3,11 +3,11 @@ package io.cutline.tools.files;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
+import io.cutline.core.data.DynamicTemplate;
 import io.cutline.tools.client.Json;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.apache.commons.io.FilenameUtils;
 
 /** Foresees how an index would map a field that it lacks. */
 final class NewFields {
@@ -52,18 +52,13 @@ final class NewFields {
     }
 
     private static boolean applies(JsonNode rule, String path, String kind) {
-        return admits(rule.path("match_mapping_type"), MissingNode.getInstance(), kind)
-                && admits(rule.path("match"), rule.path("unmatch"), path.substring(path.lastIndexOf('.') + 1))
-                && admits(rule.path("path_match"), rule.path("path_unmatch"), path);
+        return DynamicTemplate.of("", key -> patterns(rule.path(key)), List.of())
+                .appliesTo(path, kind);
     }
 
-    private static boolean admits(JsonNode wanted, JsonNode unwanted, String text) {
-        return ((!wanted.isTextual() && wanted.isEmpty()) || matches(wanted, text)) && !matches(unwanted, text);
-    }
-
-    private static boolean matches(JsonNode patterns, String text) {
-        return patterns.isTextual()
-                ? FilenameUtils.wildcardMatch(text, patterns.asText())
-                : patterns.valueStream().anyMatch(pattern -> matches(pattern, text));
+    private static List<String> patterns(JsonNode given) {
+        return given.isTextual()
+                ? List.of(given.asText())
+                : given.valueStream().map(JsonNode::asText).toList();
     }
 }

@@ -7,6 +7,7 @@ import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.temporal.ChronoField;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -51,6 +52,16 @@ record RowValues(Map<String, List<Object>> byName) {
 
     static Set<String> namesIn(List<RowValues> rows) {
         return rows.stream().flatMap(row -> row.byName.keySet().stream()).collect(Collectors.toSet());
+    }
+
+    /** Empty if it has only one value, which rows of unrelated tables often share. */
+    RowValues withoutNames() {
+        List<Object> values = byName.entrySet().stream()
+                .filter(column -> !column.getKey().equals(CsvLines.ROW_LABEL))
+                .flatMap(column -> column.getValue().stream())
+                .sorted(Comparator.comparing(Object::toString))
+                .toList();
+        return new RowValues(values.size() < 2 ? Map.of() : Map.of("", values));
     }
 
     RowValues only(Set<String> names) {

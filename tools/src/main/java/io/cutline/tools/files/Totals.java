@@ -1,6 +1,8 @@
 package io.cutline.tools.files;
 
+import java.util.HashSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -12,6 +14,8 @@ final class Totals {
     private static final int LONGEST_LABEL = 40;
 
     private final Function<String, NumbersSeen> columns;
+    private final Set<NumbersSeen> lonePairs = new HashSet<>();
+    private long lines;
     private Optional<CsvLines.Line> first = Optional.empty();
     private Optional<CsvLines.Line> previous = Optional.empty();
 
@@ -21,6 +25,7 @@ final class Totals {
 
     /** Call it once the columns have seen the line. */
     void see(CsvLines.Line line) throws Ambiguity {
+        lines++;
         first = first.or(() -> Optional.of(line));
         check(line, NumbersSeen::endWithTheirSum);
         // The subtotal of one row proves nothing, since rows may be equal. But later totals must be checked without it.
@@ -29,6 +34,7 @@ final class Totals {
             if (numbers.endWithALonePair()
                     && hasLabel(line)
                     && previous.filter(Totals::hasLabel).isEmpty()) {
+                lonePairs.add(numbers);
                 numbers.takeLastForSubtotal();
             }
         }
@@ -38,6 +44,9 @@ final class Totals {
     void end() throws Ambiguity {
         if (first.isPresent()) {
             check(first.get(), NumbersSeen::beginWithTheirSum);
+        }
+        if (lines == 2 && !hasLabel(first.orElseThrow())) {
+            check(previous.orElseThrow(), lonePairs::contains);
         }
     }
 

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
+import com.fasterxml.jackson.core.JsonToken;
+import io.cutline.tools.client.Json;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -14,6 +16,7 @@ import java.nio.file.Path;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.StringJoiner;
@@ -204,6 +207,24 @@ class DataFileTest {
             throws IOException {
         assertThatIOException().isThrownBy(() -> read(text, "")).withMessageContainingAll(cause, option.split(" ")[0]);
         assertThat(read(text, option)).contains(settled);
+    }
+
+    @Test
+    void theTotalOfAnOnlyRowIsNoticed() {
+        assertThatIOException()
+                .isThrownBy(() -> read("item,amount\npens,12\nTotal,12\n", ""))
+                .withMessageContaining("--no-totals");
+    }
+
+    @Test
+    void aQuestionMarkInATemplateIsNoWildcard() {
+        var fields = new NewFields(Json.parse("""
+                {"dynamic": true, "dynamic_templates": [{"a": {"match": "n?", "mapping": {"type": "keyword"}}}]}"""));
+        assertThat(List.of("n?", "n1"))
+                .map(name -> fields.definition(name, JsonToken.VALUE_NUMBER_INT, "1")
+                        .path("type")
+                        .asText())
+                .containsExactly("keyword", "long");
     }
 
     /** These are a day, a version and a first row. Only their names could tell, and those say otherwise. */
