@@ -1,7 +1,7 @@
 """Joins by text keys fill the memory pool with builds of columns, so that they and a light query beside them are refused.
 
 The node has too little heap for all the keys, like one of real size. The joins are at a named cut, or by a computed key.
-The control has four times the heap."""
+The control has four times the heap. With `many`, eight computed joins then run at once."""
 
 import sys
 import threading
@@ -36,4 +36,10 @@ with Cluster(1, "2g" if "control" in sys.argv else "512m") as c:
             ask("SELECT count(*) FROM suppliers WHERE country = 5", SUPPLIERS // 20, "")
             time.sleep(0.1)
         say(condition, cut, f"took {time.time() - began:.1f} s; {len(failures)} failures so far")
+    if "many" in sys.argv:
+        joins = [threading.Thread(target=ask, args=(JOIN.format(computed), ORDERS // 20, "then")) for _ in range(8)]
+        for join in joins:
+            join.start()
+        for join in joins:
+            join.join()
 end(f"BUG: {len(failures)} queries failed, such as {failures[0]}", 1) if failures else end("ok", 0)

@@ -18,4 +18,4 @@ A bulk that fits drops its body once the items have their copies.
 **Cost.** Such a bulk is parsed twice, and needs the disk. With a heap of 1 GB that begins at 25 MB, or about 45,000 items. One whose client goes stops between two slices. Speed was not measured.
 
 **Left.** Other bodies are parsed whole, at 16 bytes a byte, so a search, `_mget` or statement of over about 6 MB gets 413 with a heap of 1 GB.
-A document of 16 MB once got 503 on two shared cores, which was not staged again.
+`repro/statement_within_100_mb_is_refused.py` is expected to fail. A document of 16 MB once got 503 on two shared cores, which was not staged again.
