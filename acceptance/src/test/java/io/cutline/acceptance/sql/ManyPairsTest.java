@@ -44,6 +44,7 @@ class ManyPairsTest {
     @CsvSource(delimiter = ';', textBlock = """
             399999 ; SELECT count(*) FROM (TABLE t LIMIT 200000) a JOIN t b ON a.n = b.n OR a.m = b.m OR a.n = b.n + 1
             399999 ; SELECT count(b.n) FROM t a LEFT JOIN t b ON b.n = ANY (ARRAY[a.n, NULL, a.n] || a.n + 1)
+            200000 ; , u AS (SELECT 'user' || n || '@example.com' AS a, lpad(n::text, 10, '0') AS b FROM t) SELECT count(*) FROM (TABLE u ORDER BY b LIMIT 200000) x JOIN (TABLE u ORDER BY b LIMIT 200000) y ON x.a = y.a OR x.b = y.b
             5      ; SELECT count(*) FROM t a WHERE NOT EXISTS (SELECT FROM t b WHERE b.n = ANY (ARRAY[a.m] || a.n + 5))
             200007 ; SELECT count(*) FROM t a FULL JOIN t b ON a.n IN (b.m, b.n + 7) OR a.n IS NULL
             3      ; SELECT count(*) FROM t a WHERE NOT EXISTS (SELECT FROM t b WHERE (a.n = b.n + 3) IS NOT FALSE)

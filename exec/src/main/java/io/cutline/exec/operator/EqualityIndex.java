@@ -11,14 +11,12 @@ import io.cutline.core.memory.Memory;
 import io.cutline.plan.physical.BuildKey;
 import io.cutline.plan.physical.Equality;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /** For a join without keys, finds the rows of a table that meet any of some equalities, by a hash table for each. For one thread. */
 final class EqualityIndex implements PairIndex {
-    /** For the few objects that hold one row's values until the hash table is made. */
-    private static final int BYTES_PER_PIECE = 256;
 
     /** @param values each beside the number of the table's row that has it */
     private record Lookup(Type type, JoinTable values, Evaluator ofInput) {}
@@ -67,20 +65,32 @@ final class EqualityIndex implements PairIndex {
                 : equality.table().type();
         Evaluator ofTable = Evaluator.compile(equality.table());
         List<Batch> pieces = new ArrayList<>();
+        int[] rowsDone = {0};
         boolean fits = context.emit(table, some -> {
             try (Memory held = context.memory().part()) {
                 Vector column = ofTable.evaluate(some, context.account(held));
-                for (int row = 0; row < some.rows(); row++) {
-                    Batch values = valuesAt(column, row, type);
-                    int[] owners = new int[values.rows()];
-                    Arrays.fill(owners, pieces.size());
-                    pieces.add(Batches.beside(values, new Batch(owners.length, List.of(Batches.asNumbers(owners)))));
-                    long more = BYTES_PER_PIECE + JoinTable.sizeInBytes(pieces.getLast(), 1);
-                    if (!context.memory().trySet(context.memory().used() + more)) {
-                        return false;
-                    }
+                List<Batch> values = column.type() == type
+                        ? List.of(new Batch(some.rows(), List.of(column)))
+                        : IntStream.range(0, some.rows())
+                                .mapToObj(row -> valuesAt(column, row, type))
+                                .toList();
+                long more = values.stream()
+                        .mapToLong(each -> JoinTable.sizeInBytes(each, 1))
+                        .sum();
+                if (!context.memory().tryKeep(context.memory().used() + more)) {
+                    return false;
                 }
-                return true;
+                int[] owners = IntStream.range(0, some.rows())
+                        .flatMap(row -> IntStream.generate(() -> rowsDone[0] + row)
+                                .limit(
+                                        column.type() == type
+                                                ? 1
+                                                : values.get(row).rows()))
+                        .toArray();
+                rowsDone[0] += some.rows();
+                return pieces.add(Batches.beside(
+                        Batch.concat(List.of(type), values),
+                        new Batch(owners.length, List.of(Batches.asNumbers(owners)))));
             }
         });
         if (!fits) {
