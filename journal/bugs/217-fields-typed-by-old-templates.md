@@ -6,8 +6,9 @@ Found by a model's independent record against the promises.
 
 **The cause.** A node types new fields by its own state, which needs no lease. The fix of bug 183 compared only the index's uuid.
 
-**The fix.** After it has asked the metadata's leader, the node compares the templates too. If they differ, the write gets 429. Templates that change later than that are concurrent with the write, so the log entry needs no check.
+**The fix.** After it has asked the metadata's leader, the node types the fields again if the mapping has changed. A later change is concurrent with the write, so the log entry needs no check.
+A first fix answered 429 if the templates differed. A model's independent test showed that a newly declared field does the same harm, since it decides which documents count (`woken_node_types_a_field_by_a_refused_document.py`).
 
-**The test.** `AdminTest.fieldsThatWereTypedByEarlierTemplatesAreToBeSentAgain`.
+**The test.** `AdminTest.newFieldsAreTypedByTheAcknowledgedMapping`.
 
-**The cost.** Such a write must be sent again. No format changed.
+**The cost.** Such a bulk is parsed once more. No format changed.

@@ -6,8 +6,9 @@ Found by a model's independent record against the promises.
 
 **The cause.** A change to a user is acknowledged after 10.5 s, because a node without a lease on queries must ask a quorum before it goes by a user. Only a login did so. An open connection needed only the write lease of 60 s.
 
-**The fix.** On a node without that lease, each statement, each batch of rows and each commit of views first asks, as a login does.
+**The fix.** Each statement, fetch and commit of views first does what a login does, within its timeout. So does each batch of rows on a node without the lease.
+A first fix asked only if the node's own clock said that the lease had lapsed. A model's independent test broke it with a pause that stopped that clock, and found that its wait outlasted `statement_timeout` (`open_connection_trusts_a_stopped_clock.py`, and with `timeout`).
 
 **The test.** `StaleRightsTest`.
 
-**The cost.** None while the lease holds. On a node that reaches no group's majority, running queries and cursors of all but the first user fail after 10 s, and not 60.
+**The cost.** On a secured cluster, each preparation, run and fetch by any but the first user waits for one reply of a peer. On a node that reaches no group's majority, running queries and cursors of all but the first user fail after 10 s, and not 60.

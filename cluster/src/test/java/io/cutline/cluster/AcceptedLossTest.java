@@ -162,7 +162,8 @@ class AcceptedLossTest {
                     .join();
             IndexInfo index = cluster.admin()
                     .offerFields(
-                            cluster.state().requireIndex("a"), List.of(new Mapping.Field("price", FieldType.DOUBLE)))
+                            cluster.state().requireIndex("a"),
+                            _ -> List.of(new Mapping.Field("price", FieldType.DOUBLE)))
                     .join();
             assertThat(index.mapping().field("price")).contains(price);
             assertThat(cluster.node(2).documents().groupMappings(index).join()).containsOnly(index.mapping());

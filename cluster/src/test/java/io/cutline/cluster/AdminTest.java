@@ -52,16 +52,18 @@ class AdminTest {
             IndexInfo first = cluster.state().requireIndex("a");
             cluster.admin().deleteIndex("a").join();
             assertRefused(
-                    cluster.admin().offerFields(first, MAPPING.fields()).thenAccept(_ -> {}), ErrorCode.UNAVAILABLE);
+                    cluster.admin().offerFields(first, _ -> MAPPING.fields()).thenAccept(_ -> {}),
+                    ErrorCode.UNAVAILABLE);
 
             cluster.admin().createIndex("a", IndexSettings.DEFAULT, dynamic).join();
             assertRefused(
-                    cluster.admin().offerFields(first, MAPPING.fields()).thenAccept(_ -> {}), ErrorCode.UNAVAILABLE);
+                    cluster.admin().offerFields(first, _ -> MAPPING.fields()).thenAccept(_ -> {}),
+                    ErrorCode.UNAVAILABLE);
 
             IndexInfo second = cluster.state().requireIndex("a");
             assertThat(second.mapping().fields()).isEmpty();
             assertThat(cluster.admin()
-                            .offerFields(second, MAPPING.fields())
+                            .offerFields(second, _ -> MAPPING.fields())
                             .join()
                             .mapping()
                             .field("n"))
@@ -71,7 +73,7 @@ class AdminTest {
 
     @Test
     @Execution(CONCURRENT)
-    void fieldsThatWereTypedByEarlierTemplatesAreToBeSentAgain() throws IOException {
+    void newFieldsAreTypedByTheAcknowledgedMapping() throws IOException {
         try (TestCluster cluster = new TestCluster(root, 1).start(0)) {
             cluster.awaitGreen();
             var dynamic = Map.of(Mapping.ROOT, Mapping.Dynamic.TRUE);
@@ -83,9 +85,10 @@ class AdminTest {
                     .putMapping("a", new Mapping(List.of(), dynamic, "", 0, 0, Map.of(), Optional.of(List.of())))
                     .join();
 
-            assertRefused(
-                    cluster.admin().offerFields(stale, MAPPING.fields()).thenAccept(_ -> {}), ErrorCode.OVERLOADED);
-            assertThat(cluster.state().requireIndex("a").mapping().fields()).isEmpty();
+            IndexInfo wider = cluster.admin()
+                    .offerFields(stale, now -> now.templates().isPresent() ? MAPPING.fields() : List.of())
+                    .join();
+            assertThat(wider.mapping().field("n")).isPresent();
         }
     }
 

@@ -220,9 +220,10 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<IndexInfo> offerFields(IndexInfo index, List<Mapping.Field> fields) {
+    public CompletableFuture<IndexInfo> offerFields(IndexInfo index, Function<Mapping, List<Mapping.Field>> newTo) {
         return supply(() -> changeMapping(index.name(), Optional.of(index.uuid()), List.of(), held -> {
-                    requireSameTemplates(index);
+                    List<Mapping.Field> fields = newTo.apply(
+                            metadata.state().requireIndex(index.name()).mapping());
                     return new Command.OfferFields(index.name(), held.inPlaceOf(fields));
                 }))
                 .exceptionally(failure -> {
@@ -232,16 +233,6 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
                             ? ErrorCode.UNAVAILABLE.error("index [", index.name(), "] was deleted or replaced")
                             : coded;
                 });
-    }
-
-    /** A writer types new fields by the state that its node has, which may be of any age. Call this after a sync. */
-    private void requireSameTemplates(IndexInfo typedBy) {
-        if (metadata.state().index(typedBy.name()).stream()
-                .anyMatch(now -> now.uuid().equals(typedBy.uuid())
-                        && !now.mapping().templates().equals(typedBy.mapping().templates()))) {
-            throw ErrorCode.OVERLOADED.error(
-                    "the dynamic_templates of [", typedBy.name(), "] have just changed; send it again");
-        }
     }
 
     @Override

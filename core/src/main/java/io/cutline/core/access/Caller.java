@@ -4,6 +4,7 @@ import com.google.common.collect.ImmutableMap;
 import io.cutline.core.ErrorCode;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
@@ -13,14 +14,14 @@ import java.util.function.Supplier;
  * @param rights asked at each check, so that a change reaches connections that are open
  * @param loginHolds false once the user is deleted or has another password. The name then proves nothing
  * @param limits asked like the rights. Of each resource, the strictest among the caller's roles
- * @param catchUp returns once the others have every acknowledged change, or throws UNAVAILABLE. It may block
+ * @param catchUp completes once the others have every acknowledged change, or fails with UNAVAILABLE. That takes a peer's reply
  */
 public record Caller(
         String name,
         Supplier<Rights> rights,
         BooleanSupplier loginHolds,
         Supplier<Map<Limit.Resource, Limit>> limits,
-        Runnable catchUp,
+        Supplier<CompletableFuture<Void>> catchUp,
         Audit audit) {
     /** The node itself, and every client of a cluster without security. */
     public static final Caller UNRESTRICTED = new Caller("cutline", () -> Rights.ALL);
@@ -32,7 +33,7 @@ public record Caller(
             BooleanSupplier loginHolds,
             Supplier<Map<Limit.Resource, Limit>> limits,
             Audit audit) {
-        this(name, rights, loginHolds, limits, () -> {}, audit);
+        this(name, rights, loginHolds, limits, () -> CompletableFuture.completedFuture(null), audit);
     }
 
     /** One without limits, whom nobody audits. */

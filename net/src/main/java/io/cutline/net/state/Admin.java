@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /**
  * What an operator can ask of the cluster, from any node. Futures fail with a {@link io.cutline.core.CutlineException}.
@@ -48,8 +49,12 @@ public interface Admin {
         return putMapping(index, new Mapping(fields));
     }
 
-    /** Maps new fields of a dynamic index, unless others have taken their names, and gives the index as it then is. Fails with UNAVAILABLE if it has gone. */
-    CompletableFuture<IndexInfo> offerFields(IndexInfo index, List<Mapping.Field> fields);
+    /**
+     * Maps new fields of a dynamic index, unless others have taken their names, and gives the index as it then is. Fails with UNAVAILABLE if it has gone.
+     *
+     * @param newTo gives the fields. It gets a mapping with every acknowledged change, whereas the caller's may be of any age
+     */
+    CompletableFuture<IndexInfo> offerFields(IndexInfo index, Function<Mapping, List<Mapping.Field>> newTo);
 
     /** Sets {@code gc_deletes}, where 0 unsets it. It holds for every write sent afterwards. */
     CompletableFuture<Void> keepDeletes(String index, long millis);

@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
@@ -133,7 +134,12 @@ record WriteTargets(Catalog catalog, Documents documents, Admin admin) {
         if (found.isEmpty()) {
             return CompletableFuture.completedFuture(index);
         }
-        return admin.offerFields(index, found).thenApply(wider -> audited(request, wider, found));
+        var offered = new AtomicReference<>(found);
+        return admin.offerFields(index, now -> {
+                    offered.set(now.equals(index.mapping()) ? found : NewFields.of(now, writes));
+                    return offered.get();
+                })
+                .thenApply(wider -> audited(request, wider, offered.get()));
     }
 
     private static IndexInfo audited(Request request, IndexInfo wider, List<Mapping.Field> found) {

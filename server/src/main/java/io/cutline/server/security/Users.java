@@ -20,6 +20,7 @@ import java.security.SecureRandom;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
@@ -185,11 +186,7 @@ public final class Users {
                 },
                 () -> find(name).filter(holds).isPresent(),
                 () -> access(find(name).orElse(atLogin), logins.known()).limits(),
-                () -> {
-                    if (!isFirst(name) && !catalog.holdsLease()) {
-                        requireCurrent();
-                    }
-                },
+                () -> isFirst(name) ? CompletableFuture.completedFuture(null) : logins.current(),
                 Audit.NONE);
     }
 

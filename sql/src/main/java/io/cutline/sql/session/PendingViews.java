@@ -55,7 +55,7 @@ final class PendingViews {
         }
         String sqlState = "00000";
         try {
-            host.caller().catchUp().run();
+            host.caller().catchUp().get().join();
             changes.forEach(change -> host.caller().require(Right.ADMIN, change.name()));
             store.change(changes).join();
         } catch (RuntimeException e) {

@@ -343,12 +343,14 @@ final class Queries implements QueryResult.Owner {
     }
 
     @Override
-    public void reading(Snapshot snapshot, CancellationToken watch) {
+    public void reading(Snapshot snapshot, CancellationToken watch, boolean isNewFetch) {
         transaction.requireNotFailed();
-        host.caller().catchUp().run();
+        active = watch;
+        if (isNewFetch || !host.catalog().holdsLease()) {
+            watch.await(host.caller().catchUp().get());
+        }
         snapshot.report()
                 .ifPresent(cut -> cut.indices().forEach(index -> host.caller().require(Right.READ, index.name())));
-        active = watch;
     }
 
     @Override

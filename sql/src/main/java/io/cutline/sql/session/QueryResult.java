@@ -18,7 +18,7 @@ final class QueryResult implements Result {
     /** The session, which must know which of its results is being read, and how each ends. */
     interface Owner {
         /** Throws if the session may no longer have rows of that snapshot. */
-        void reading(Snapshot snapshot, CancellationToken watch);
+        void reading(Snapshot snapshot, CancellationToken watch, boolean isNewFetch);
 
         void resumed(CancellationToken watch);
 
@@ -117,11 +117,13 @@ final class QueryResult implements Result {
                 // Giving no more rows would pass a part of the answer off as the whole.
                 throw ErrorCode.CANCELLED.error("the result was closed before its last row");
             }
-            owner.reading(run.snapshot(), watch);
+            boolean isNewFetch = suspended;
             if (suspended) {
                 suspended = false;
                 owner.resumed(watch);
             }
+            owner.reading(run.snapshot(), watch, isNewFetch);
+            watch.onCancel(run::cancel);
             Optional<Batch> next = givenBack ? nextRows() : nextRows().map(effects);
             givenBack = false;
             // An effect that waits takes over the watch.

@@ -150,10 +150,10 @@ final class SqlSession implements Session {
 
     private Prepared prepareQuery(List<Token> tokens, List<Type> declared, boolean described) {
         transaction.requireNotFailed();
-        host.caller().catchUp().run();
         long beganNanos = host.scheduler().nanoTime();
         try (CancellationToken watch = queries.watch()) {
             try {
+                watch.await(host.caller().catchUp().get());
                 PreparedQuery query = watch.compute(() -> plan(tokens, declared, described, watch));
                 query.wasPrepared(beganNanos, host.scheduler().nanoTime());
                 return query;
@@ -280,10 +280,10 @@ final class SqlSession implements Session {
     private Result started(List<Token> tokens, Duration spent, Function<CancellationToken, Result> query) {
         transaction.requireNotFailed();
         memory.requireRoom();
-        host.caller().catchUp().run();
         CancellationToken watch = queries.watch(spent);
         list(tokens, watch);
         try {
+            watch.await(host.caller().catchUp().get());
             watch.awaitAdmission(host.engine()
                     .admission()
                     .enter(

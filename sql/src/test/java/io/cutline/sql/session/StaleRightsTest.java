@@ -10,6 +10,7 @@ import io.cutline.sql.Result;
 import io.cutline.sql.Session;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** A node that is out of touch hears of a revocation only if it asks. */
@@ -19,9 +20,12 @@ class StaleRightsTest {
     private final FakeNode node = new FakeNode();
     private final Session session = node.service()
             .with(Accounts.NONE, node::changeViews)
-            .open(
-                    Map.of(),
-                    new Caller("ann", () -> known, () -> true, Map::of, () -> known = acknowledged, Audit.NONE));
+            .open(Map.of(), new Caller("ann", () -> known, () -> true, Map::of, this::catchUp, Audit.NONE));
+
+    private CompletableFuture<Void> catchUp() {
+        known = acknowledged;
+        return CompletableFuture.completedFuture(null);
+    }
 
     private Result run(String statement) {
         return session.execute(session.prepare(statement, List.of()), List.of());
@@ -36,8 +40,9 @@ class StaleRightsTest {
     }
 
     @Test
-    void theNextRowsAskFirst() {
+    void aFetchAsksFirst() {
         try (Result rows = run(OneSession.QUERY)) {
+            rows.suspend();
             acknowledged = Rights.NONE;
             assertThatThrownBy(rows::next).hasMessageContaining("lacks the read right");
         }
