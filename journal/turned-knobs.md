@@ -32,3 +32,12 @@ number first, and then by shard, so no such border exists. `JoinIndexTest.oneKey
 
 **Two leads that were mended as read.** A join by numbers that was declined left its side's tables filled, and a further try of an export's part took its early
 selection again. `PipelineRunner.freeTablesOf` and `NumberedJoinRun.answerAsPart` no longer do. Neither was seen to give a wrong row.
+
+**Longer and larger runs.** Forty more seeds of `TunedPlansTest`, from 1000, found nothing. Nor did the fault check with the knobs of seeds 1, 14, 87 and 121.
+`bin/cutline bench --seed 1 --nodes 3 --write-rate 4000 --check-all --check-writes` ran at f19480e9 on eight cores, with exports in the mix. No query failed.
+
+| profile | replicas of a shard | answers checked | of which exports | wrong |
+| --- | ---: | ---: | ---: | ---: |
+| `standard` | 3 | 1,772 | 17 | 0 |
+| `explosion` | 2 | 10 | 4 | 0 |
+| `slice` | 2 | 262 | 4 | 0 |

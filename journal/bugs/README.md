@@ -258,16 +258,50 @@ Every wait has an end, and a query keeps its cut while it waits.
 - 202: [Naming a recent cut gave a pattern fewer hits at it](202-naming-a-recent-cut.md)
 - 203: [After a restart, the id of a named cut was refused](203-id-of-a-named-cut.md)
 - 204: [A search of a pattern gets 503 while one of its indices is deleted](204-pattern-beside-a-deletion.md)
-- 205: [Some open recursions run until the timeout](205-open-recursions.md)
+- 205: [Some open recursions ran until the timeout](205-open-recursions.md)
 - 206: [`import` deleted documents whose upserts had been confirmed](206-import-takes-back-acknowledged-upserts.md)
 - 207: [A new index failed every `_count` of its alias](207-new-index-fails-its-alias.md)
 - 208: [`_delete_by_query` outlasted its timeout](208-sweep-outlasts-its-timeout.md)
 - 209: [`load` counted totals, doubled wide rows and dropped digits](209-load-still-doubles-or-rounds.md)
+- 210: [A pattern passed over an index that was being restored](210-pattern-passes-over-a-restore.md)
+- 211: [`import` deleted documents that it never wrote](211-import-deletes-what-it-never-wrote.md)
+- 212: [Two restores took one alias, and a deletion took a restore's files](212-restores-race-their-rivals.md)
+- 213: [`restore` went by its index's name](213-restore-goes-by-name.md)
+- 214: [A statement changed its meaning within `REPEATABLE READ`](214-fields-and-views-in-a-transaction.md)
+- 215: [Leads on wrong answers in SQL and searches](215-leads-on-wrong-answers.md)
+- 216: [A transaction from before an accepted loss cost later ones their cut](216-void-cut-hides-later-leases.md)
+- 217: [A woken node typed a new field by the old dynamic templates](217-fields-typed-by-old-templates.md)
+- 218: [A deleted user's connection kept its rights on a cut-off node](218-cut-off-node-goes-by-old-users.md)
+- 219: [219: beside a lost shard, one new field failed a whole bulk](219-new-field-fails-its-bulk.md)
+- 220: [A node that was just cut off denied what others had acknowledged (220, rest of K23)](220-old-descriptions.md)
+- 221: [A new index stalled every search of its alias](221-new-index-stalls-its-alias.md)
+- 222: [An export never left a node whose link had narrowed](222-export-waits-for-a-narrow-link.md)
+- 223: [After a half-finished upgrade, one restart stopped the cluster](223-half-finished-upgrade.md)
+- 224: [After `rejoin`, rebuilt groups stayed red and health named no command](224-rejoin-leaves-groups-red.md)
+- 225: [Rebuilds waited unexplained, or overfilled a node](225-rebuilds-that-wait.md)
+- 226: [A commit after a failed flush doubled rows, and other leads on lost data](226-leads-on-lost-data.md)
+- 227: [Refusing a new index with thousands of aliases took quadratic time](227-aliases-of-a-new-index.md)
 - [Buckets differed from OpenSearch's](buckets-unlike-opensearchs.md)
 - [A snapshot that was listed as failed turned into a success](failed-snapshot-turns-to-success.md)
 - [A named cut that the metadata had forgotten did not protect its index](forgotten-cut-does-not-protect.md)
+- [A newcomer ended a deletion for a forgotten node of its name](forgotten-node-during-a-deletion.md)
 - [A disk that hung on being asked for its free space stalled a thread that takes writes](free-space-hangs.md)
 - [The half-filled index of a failed restore answered queries](half-restored-index-answers.md)
+- [`accept-metadata-loss` split a cluster whose majority was only cut off (K10)](k10-override-beside-a-majority.md)
+- [Two clock faults that cancel can tear a cut (K16)](k16-clock-faults-that-cancel.md)
 - [Nodes with different time zone rules disagreed in silence (K18)](k18-zone-rules-differ.md)
+- [K26 and K33: what sessions keep could leave queries no memory](k26-statements-fill-the-memory.md)
+- [Any user could push changes out of the audit log, and a full disk lost them](k27-audit-log-loses-changes.md)
+- [A stranger's wrong passwords held up first logins](k28-guesses-hold-up-logins.md)
+- [Cut-off nodes admitted a deleted user on the word of a group that had gone (K30)](k30-former-groups-vouch.md)
+- [K31, K32 and K35: joins by text keys did not end, and got other queries refused](k31-joins-by-text.md)
+- [K34: joins timed out while their join index was being built](k34-joins-wait-for-their-index.md)
+- [Some joins tried every pair of rows (K41)](k41-joins-try-every-pair.md)
+- [K49: a node refused bulks after its partition had ended](k49-refused-after-a-partition.md)
+- [K55: a restarted node kept its ports shut for up to 140 s](k55-ports-shut-for-140-s.md)
+- [K57: health was red for a moment while groups moved](k57-red-in-a-hand-over.md)
 - [A new field kept a statement from its second run (part of K59)](k59-new-field-stops-a-second-run.md)
+- [K60: a bulk within the stated size was refused](k60-large-bulk-is-refused.md)
+- [A resent change to the metadata was applied again after 4,096 others](metadata-change-applied-twice.md)
+- [An only replica stayed in trouble after a passing read error](only-replica-stays-yellow.md)
 - [A snapshot was a success, and could not be restored](snapshot-rests-on-a-damaged-piece.md)
