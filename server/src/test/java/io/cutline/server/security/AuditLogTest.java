@@ -45,6 +45,18 @@ class AuditLogTest {
     }
 
     @Test
+    void expectedToFailAUserCannotPushOutItsOwnChange() {
+        try (AuditLog log = AuditLog.in(dir, "a", 1000)) {
+            Audit ann = log.of(Optional.of("ann"), "http", "here");
+            ann.log(Audit.Event.CHANGE, Map.of("request", "DELETE /orders"));
+            IntStream.range(0, 200).forEach(_ -> ann.log(Audit.Event.CHANGE, Map.of()));
+        }
+        assertThat(dir.resolve("made").toFile().listFiles())
+                .isNotEmpty()
+                .allSatisfy(file -> assertThat(file).content().doesNotContain("DELETE /orders"));
+    }
+
+    @Test
     void aChangeIsWrittenOnceTheDiskTakesIt() throws IOException {
         Path file = Files.createDirectory(dir.resolve("changes.log"));
         try (AuditLog log = AuditLog.in(dir, "a", 1000)) {
