@@ -84,7 +84,7 @@ or once 32 have come faster than their shapes used to. The load is then within c
 | `shared`, at 81, partly beside a build | | | 1,191, 8.9 s |
 | `shared`, at 66, on a busy machine where the capacity drifted from 81 to 67 | 754, 3.8 s | | 806, 10.1 s |
 
-The runs that waited lacked only the rule that a long query counts as four of those 32. With no option the script said `ok` before this fix, twice. Seed 12106 passed twice on the variant that was taken out.
+The runs that waited lacked only the rule that a long query counts as four of those 32. With no option the script said `ok` before this fix, twice. On the final code `slowed` and seeds 43 and 12106 passed, once each. The slowest query of 12106 took 7.5 s.
 
 **Tests.** `RecoveryBacklogTest`: about 500 refusals if the door hears of no fault, and none if it does.
 
