@@ -9,6 +9,8 @@
 
 **Options.** To hold the fields of every index at the cut would refuse a field that PostgreSQL shows, in a table not yet read. To renew the unread views at the cut would break the promise that they are kept.
 
+**A bug of the fix.** At first a later field could not even be named, which `LateFieldsTest` caught. A statement that fails under the held fields, or whose view has a later one, is now bound by the present ones, and its indices are held so from then on.
+
 **Tests.** `CutAndCatalogTest.anIndexThatWasReadGainsNoField…` and `heldViewsAreNoOlderThanTheCut`.
 
 **Cost.** Such a view now waits for a cut, and an index that is made after it gets 40001, as after any first query.

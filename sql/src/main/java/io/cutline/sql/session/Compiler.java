@@ -25,7 +25,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -49,7 +48,7 @@ final class Compiler {
     }
 
     private final Catalog catalog;
-    private final BooleanSupplier atNamedCut;
+    private final HeldAliases held;
     private final BaseTables tables;
     private final Optional<Function<Collection<String>, CompletableFuture<BaseTables>>> withActivity;
     private final PooledCache<String, Compiled> plans;
@@ -58,7 +57,7 @@ final class Compiler {
 
     Compiler(Catalog catalog, ChildPool pool, Supplier<Memory> accounts) {
         this.tables = BaseTables.NONE;
-        this.atNamedCut = () -> false;
+        this.held = new HeldAliases(catalog);
         this.withActivity = Optional.empty();
         this.catalog = catalog;
         this.plans = new PooledCache<>(pool, Math.min(pool.limitBytes() / 4 * 3, MAX_CACHE_BYTES));
@@ -68,13 +67,13 @@ final class Compiler {
 
     private Compiler(
             Catalog catalog,
-            BooleanSupplier atNamedCut,
+            HeldAliases held,
             BaseTables tables,
             Optional<Function<Collection<String>, CompletableFuture<BaseTables>>> withActivity,
             Compiler shared) {
         this.withActivity = withActivity;
         this.tables = tables;
-        this.atNamedCut = atNamedCut;
+        this.held = held;
         this.catalog = catalog;
         this.plans = shared.plans;
         this.planners = shared.planners;
@@ -82,13 +81,15 @@ final class Compiler {
     }
 
     /** The same cache and threads, with another view of the indices. */
-    Compiler over(Catalog view, BooleanSupplier isAtNamedCut, NodeTables itsTables, ClusterActivity everywhere) {
-        return new Compiler(
-                view, isAtNamedCut, itsTables, Optional.of(names -> itsTables.asking(everywhere, names)), this);
+    Compiler over(Catalog view, HeldAliases own, NodeTables itsTables, ClusterActivity everywhere) {
+        return new Compiler(view, own, itsTables, Optional.of(names -> itsTables.asking(everywhere, names)), this);
     }
 
     Planned compile(List<Token> tokens, List<Type> declared, Zone zone, CancellationToken watch) {
-        return withActivityIfNeeded(compiler -> compiler.compileFromMemory(tokens, declared, zone, watch), watch);
+        return held.bind(
+                () -> withActivityIfNeeded(
+                        compiler -> compiler.compileFromMemory(tokens, declared, zone, watch), watch),
+                planned -> Optional.of(planned.compiled()));
     }
 
     /** The state must hold only what the caller may read. */
@@ -122,7 +123,7 @@ final class Compiler {
         }
         return planning.apply(new Compiler(
                 catalog,
-                atNamedCut,
+                held,
                 watch.await(withActivity.get().apply(planned.compiled().baseTables())),
                 Optional.empty(),
                 this));
@@ -176,7 +177,7 @@ final class Compiler {
     private Planned plan(Shape shape, ClusterState state, CancellationToken watch) {
         // A plan for the aliases and fields of a named cut must not displace that for today's. No zone has an empty
         // name.
-        String key = atNamedCut.getAsBoolean() ? "0:" + shape.key() : shape.key();
+        String key = held.isAtNamedCut() ? "0:" + shape.key() : shape.key();
         // It looks again when its turn comes, since many connections send a new query at once.
         Supplier<Compiled> planning =
                 () -> cached(key, shape.zone(), state).orElseGet(() -> planAndKeep(key, shape, state));

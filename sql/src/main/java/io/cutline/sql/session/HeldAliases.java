@@ -1,6 +1,7 @@
 package io.cutline.sql.session;
 
 import com.google.common.collect.Maps;
+import io.cutline.core.CutlineException;
 import io.cutline.core.data.Mapping;
 import io.cutline.net.state.Catalog;
 import io.cutline.net.state.ClusterState;
@@ -18,6 +19,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** One session's view of the metadata. While its transaction holds a cut, the aliases, the views and the fields that it has read stay as they were. At a named cut, the aliases and the fields do. */
@@ -33,7 +35,9 @@ final class HeldAliases implements Catalog {
     /** Of the indices that have been read at the held cut. A later field would change what {@code *} or a natural join means. */
     private final Map<UUID, Mapping> heldMappings = new ConcurrentHashMap<>();
 
-    /** Whether a statement has relied on them. */
+    private volatile boolean showsNewFields;
+
+    /** Whether a statement has relied on the views. */
     private boolean keepsViews;
 
     /** The name by which the held cut was asked for, or "". */
@@ -94,6 +98,46 @@ final class HeldAliases implements Catalog {
         read.forEach(index -> heldMappings.putIfAbsent(index.uuid(), index.mapping()));
     }
 
+    /**
+     * Binds a statement by the held fields, unless it or one of its views needs a later one. Its indices are then held as they are now.
+     */
+    <T> T bind(Supplier<T> binding, Function<T, Optional<Compiled>> planOf) {
+        try {
+            T bound = binding.get();
+            if (heldMappings.isEmpty()
+                    || planOf.apply(bound).filter(this::hasViewOfLaterField).isEmpty()) {
+                return bound;
+            }
+        } catch (CutlineException e) {
+            if (current.state().indices().values().stream().noneMatch(this::hasGainedFields)) {
+                throw e;
+            }
+        }
+        showsNewFields = true;
+        try {
+            T bound = binding.get();
+            planOf.apply(bound)
+                    .ifPresent(
+                            plan -> plan.indices().forEach(index -> heldMappings.put(index.uuid(), index.mapping())));
+            return bound;
+        } finally {
+            showsNewFields = false;
+        }
+    }
+
+    /** Such a view binds, and would fail only as it is read. */
+    private boolean hasViewOfLaterField(Compiled plan) {
+        ClusterState state = state();
+        return plan.views().stream()
+                .flatMap(view -> view.sources().stream())
+                .anyMatch(source -> SavedViews.indicesNamed(state, source.name()).stream()
+                        .flatMap(then -> current.state().index(then.name()).filter(this::hasGainedFields).stream()
+                                .flatMap(now -> now.mapping().fields().stream()
+                                        .skip(then.mapping().fields().size())))
+                        .anyMatch(later -> source.columns().stream()
+                                .anyMatch(column -> column.name().equals(later.nameInTable()))));
+    }
+
     /** The session sees these before anyone else does. */
     void show(List<ViewChange> changes) {
         uncommitted = changes;
@@ -139,12 +183,16 @@ final class HeldAliases implements Catalog {
         return current.holdsLease();
     }
 
-    private IndexInfo withHeldFields(IndexInfo index) {
+    private boolean hasGainedFields(IndexInfo index) {
         Mapping then = heldMappings.get(index.uuid());
         return then != null
-                        && index.mapping().isNewerThan(then)
-                        && index.mapping().startsWith(then)
-                ? index.withMapping(then)
+                && index.mapping().isNewerThan(then)
+                && index.mapping().startsWith(then);
+    }
+
+    private IndexInfo withHeldFields(IndexInfo index) {
+        return !showsNewFields && hasGainedFields(index)
+                ? index.withMapping(heldMappings.getOrDefault(index.uuid(), index.mapping()))
                 : index;
     }
 

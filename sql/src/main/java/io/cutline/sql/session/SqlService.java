@@ -46,7 +46,7 @@ public final class SqlService implements Sessions {
                     clock,
                     compiler.over(
                             readable,
-                            own::isAtNamedCut,
+                            own,
                             new NodeTables(cuts, activity, clock, other, List.of(), List.of()),
                             everywhere),
                     recent,

@@ -15,6 +15,7 @@ import io.cutline.sql.parse.Token;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -26,8 +27,15 @@ record ViewCommands(SqlService.Host host, Settings settings, Transaction transac
         Zone zone = create.zone().map(Zones::ofSetting).orElse(settings.zone());
         SavedView view;
         try (CancellationToken watch = queries.watch()) {
-            view = host.compiler()
-                    .define(create, zone, watch.await(host.catalog().sync().copy()), watch);
+            view = host.aliases()
+                    .bind(
+                            () -> host.compiler()
+                                    .define(
+                                            create,
+                                            zone,
+                                            watch.await(host.catalog().sync().copy()),
+                                            watch),
+                            _ -> Optional.empty());
         } catch (CutlineException e) {
             ReadableCatalog.auditHidden(
                     host.catalog(), e, Lexer.statements(create.sql()).getFirst());

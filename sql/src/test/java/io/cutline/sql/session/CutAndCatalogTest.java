@@ -129,6 +129,19 @@ class CutAndCatalogTest {
         assertThat(planOf(join)).contains("note");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"SELECT note FROM b", "TABLE notes"})
+    void aLaterFieldCanStillBeNamed(String query) {
+        node.create("b", "k long");
+        run(session, "BEGIN ISOLATION LEVEL REPEATABLE READ");
+        run(session, "TABLE b");
+        node.remap("b", "k long, note keyword");
+        run(other, "CREATE VIEW notes AS SELECT note FROM b");
+
+        run(session, "CREATE VIEW own AS " + query);
+        assertThat(planOf(query)).contains("note");
+    }
+
     @Test
     void aYoungerViewIsHeldOnceItIsRead() {
         run(session, "BEGIN ISOLATION LEVEL REPEATABLE READ");
