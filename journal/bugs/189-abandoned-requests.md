@@ -11,7 +11,7 @@ A woken node ran requests from connections that had closed, and undid 126 of 640
 A thread knows the client that it works for (`Asker`). Each attempt at a change of the metadata first hears from the leader, and then looks for the client. It expires with its own timeout, which is 3 s among up to 250 nodes. `_delete_by_query` looks before each batch.
 A write of documents looks before each part, and before each attempt that follows a wait (`abandoned_write_outlasts_a_partition.py`). Bulks share requests, so `SharedWrite` leaves out only those whose clients have gone.
 With that alone, 8 of 12 abandoned writes still undid later ones, where fd08bf64 had 12: they had waited in the broken link. So a leader sends back an attempt that arrives late, and its sender looks again.
-Late is 2 s, twice that leader's last reply time, and 2 s for each MB. A shorter expiry would not do, since reads wait for expired writes. After a stall of that length, a write is sent twice.
+Late is 2 s, twice that leader's last reply time, and 2 s for each MB. A shorter expiry would not do, since reads wait for expired writes. After a stall of that length, a write is sent twice. At first its sender also forgot the leader, which no poll finds again over a link of 2 s.
 
 Reading each socket until it has no more was tried first. A busy connection then held up others, which `PortsTest` caught.
 Looking before each attempt alone would not do: one that is sent into a broken link arrives when that heals.

@@ -157,9 +157,10 @@ final class LeaderCall {
                     stopWaiting.run();
                     if (failure == null) {
                         long tookNanos = context.scheduler().nanoTime() - sentNanos;
+                        boolean mayHaveBeenLate = tookNanos > slowestReplyNanos + MOST_DELAY.toNanos() / 2;
                         slowestReplyNanos = Math.max(slowestReplyNanos, tookNanos);
                         context.leaders().replied(leader.node(), tookNanos);
-                        onReply(leader, reply);
+                        onReply(leader, reply, mayHaveBeenLate);
                     } else {
                         unansweredAfter = OptionalLong.of(afterIndex);
                         context.leaders().doubt(group.id(), leader);
@@ -178,12 +179,14 @@ final class LeaderCall {
         call.whenComplete((_, _) -> timer.cancel());
     }
 
-    private void onReply(Leader leader, Reply reply) {
+    private void onReply(Leader leader, Reply reply, boolean mayHaveBeenLate) {
         switch (reply) {
             case Reply.Done done -> {
                 context.leaders().answered(group.id(), leader, done);
                 result.complete(done.result());
             }
+            // It may still lead, and over so slow a link no poll would find it again.
+            case Reply.NotLeader _ when mayHaveBeenLate -> retry("its leader is slow to answer");
             case Reply.NotLeader _ -> {
                 context.leaders().doubt(group.id(), leader);
                 retry("it has no leader");

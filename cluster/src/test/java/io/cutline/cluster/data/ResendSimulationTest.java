@@ -190,6 +190,20 @@ class ResendSimulationTest {
     }
 
     @Test
+    void aWriteGetsThroughALinkThatHasBecomeTooSlowToFindALeader() {
+        Story story = new Story(1, false, List.of());
+        story.write(story.documents, List.of("first"));
+        story.sim.run(Duration.ofSeconds(2));
+        story.sim.network().slowDown("client", Duration.ofSeconds(3));
+
+        for (String id : List.of("second", "third")) {
+            story.write(story.documents, List.of(id));
+            story.sim.run(Duration.ofSeconds(21));
+            assertThat(story.answers.get(id)).isCompletedWithValueMatching(WriteResult.Applied.class::isInstance);
+        }
+    }
+
+    @Test
     void bulksGetTheirOwnAnswersThoughOthersLeaveTheirRequest() {
         Seeds.run(50, 500, seed -> {
             Story story = new Story(seed, true, List.of(), CROWD);
