@@ -21,7 +21,10 @@ import io.cutline.net.state.GroupInfo;
 import io.cutline.net.state.Health;
 import io.cutline.net.state.IndexInfo;
 import io.cutline.net.state.User;
+import io.cutline.shard.Write;
+import io.cutline.shard.WriteResult;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -141,6 +144,30 @@ class AcceptedLossTest {
             cluster.admin()
                     .putMapping("a", List.of(new Mapping.Field("price", FieldType.LONG)))
                     .join();
+        }
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void expectedToFailAFieldThatNoMappingShowsRefusesNothing() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 3).start(0, 1, 2)) {
+            createAnIndexAndStopTheSurvivor(cluster);
+            cluster.admin()
+                    .putMapping("a", List.of(new Mapping.Field("price", FieldType.LONG)))
+                    .join();
+            cluster.crash(0, 1);
+            acceptMetadataLoss(cluster.start(2), 2, 2);
+            cluster.start(0, 1).rejoin("changes to the metadata", 0, 1).awaitGreen();
+
+            Write unfit = new Write.Create("unfit", "{\"price\":\"free\"}".getBytes(StandardCharsets.UTF_8));
+            assertThat(cluster.node(2)
+                            .documents()
+                            .write(cluster.state().requireIndex("a"), List.of(unfit))
+                            .join())
+                    .singleElement()
+                    .isInstanceOfSatisfying(
+                            WriteResult.Failed.class,
+                            failed -> assertThat(failed.reason()).contains("price"));
         }
     }
 
