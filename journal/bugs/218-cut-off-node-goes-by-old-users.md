@@ -7,7 +7,7 @@ Found by a model's independent record against the promises.
 **The cause.** A change to a user is acknowledged after 10.5 s, because a node without a lease on queries must ask a quorum before it goes by a user. Only a login did so. An open connection needed only the write lease of 60 s.
 
 **The fix.** Each statement, fetch and commit of views first does what a login does, within its timeout. So does each batch of rows on a node without the lease.
-A first fix asked only if the node's own clock said that the lease had lapsed. A model's independent test broke it with a pause that stopped that clock, and found that its wait outlasted `statement_timeout` (`open_connection_trusts_a_stopped_clock.py`, and with `timeout`).
+A first fix asked only if the node's own clock said that the lease had lapsed. A model's independent test broke it with a pause that stopped that clock, and found that its wait outlasted `statement_timeout` (`open_connection_trusts_a_stopped_clock.py`, and with `timeout`). The second waited under the statement's own timer, which had been set by the old limits. The script's `commit` showed that.
 
 **The test.** `StaleRightsTest`.
 

@@ -30,6 +30,8 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -280,10 +282,9 @@ final class SqlSession implements Session {
     private Result started(List<Token> tokens, Duration spent, Function<CancellationToken, Result> query) {
         transaction.requireNotFailed();
         memory.requireRoom();
-        CancellationToken watch = queries.watch(spent);
+        CancellationToken watch = queries.watch(spent.plus(catchUp(spent)));
         list(tokens, watch);
         try {
-            watch.await(host.caller().catchUp().get());
             watch.awaitAdmission(host.engine()
                     .admission()
                     .enter(
@@ -296,6 +297,18 @@ final class SqlSession implements Session {
             watch.close();
             throw e;
         }
+    }
+
+    /** Under a watch of its own, since the statement's must go by the limits that this brings. Gives the time that it took. */
+    private Duration catchUp(Duration spent) {
+        long beganNanos = host.scheduler().nanoTime();
+        CompletableFuture<Void> current = host.caller().catchUp().get();
+        if (current.state() != Future.State.SUCCESS) {
+            try (CancellationToken watch = queries.watch(spent)) {
+                watch.await(current);
+            }
+        }
+        return Duration.ofNanos(host.scheduler().nanoTime() - beganNanos);
     }
 
     private void list(List<Token> tokens, CancellationToken watch) {
