@@ -305,3 +305,4 @@ Every wait has an end, and a query keeps its cut while it waits.
 - [A resent change to the metadata was applied again after 4,096 others](metadata-change-applied-twice.md)
 - [An only replica stayed in trouble after a passing read error](only-replica-stays-yellow.md)
 - [A snapshot was a success, and could not be restored](snapshot-rests-on-a-damaged-piece.md)
+- [On busy cores, a build went on untrained](training-takes-half-a-recording.md)

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -26,6 +27,9 @@ import picocli.CommandLine.Parameters;
 public final class TrainCommand implements Callable<Integer> {
     /** With two replicas of a shard on three nodes, each node leads, follows, scans and has others scan. */
     private static final int NODES = 3;
+
+    /** The JVM writes the recording as it exits, which on busy cores takes longer than any stop is waited for. */
+    private static final int MOST_WRITING_MINUTES = 3;
 
     private static final int CLIENTS = 6;
     private static final int STATEMENTS = 120;
@@ -64,6 +68,10 @@ public final class TrainCommand implements Callable<Integer> {
                     .toList());
             int recorded = cluster.holderOf("cut_assembler").orElse(0);
             cluster.stop(recorded);
+            ProcessHandle.of(cluster.node(recorded).pid())
+                    .ifPresent(node -> node.onExit()
+                            .orTimeout(MOST_WRITING_MINUTES, TimeUnit.MINUTES)
+                            .join());
             Files.move(folder.resolve("pid" + cluster.node(recorded).pid()), folder.resolve("recording"));
         }
         return 0;
