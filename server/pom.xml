@@ -13,10 +13,6 @@
 
   <dependencies>
     <dependency>
-      <groupId>org.threeten</groupId>
-      <artifactId>threetenbp</artifactId>
-    </dependency>
-    <dependency>
       <groupId>io.cutline</groupId>
       <artifactId>cutline-snapshot</artifactId>
     </dependency>

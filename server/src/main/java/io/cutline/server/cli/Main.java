@@ -49,8 +49,6 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] args) {
-        // The JDK reads this when a region is first used, or that class is initialised.
-        System.setProperty("java.time.zone.DefaultZoneRulesProvider", ShippedZoneRules.class.getName());
         CommandLine line = new CommandLine(new Main())
                 .registerConverter(Duration.class, text -> TimeValue.parse("the value", text))
                 .setExecutionExceptionHandler(Main::report);

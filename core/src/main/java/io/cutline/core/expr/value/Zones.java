@@ -18,7 +18,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Finds a time zone by any of the names that PostgreSQL takes. The rules of the regions are those of {@code java.time}. */
+/** Finds a time zone by any of the names that PostgreSQL takes. The rules of the regions are the JDK's. */
 public final class Zones {
     private static final int MAX_NAME_LENGTH = 255;
     private static final Pattern HOURS = Pattern.compile(" *+[-+]?(?:\\d++\\.?+\\d*+|\\.\\d++)");
