@@ -56,6 +56,12 @@ with Cluster(1, "768m") as c:
     if AGAIN:
         lost = sum(c.call(0, "GET", f"/logs-1/_doc/live{i}")[0] == 404 for i in range(100)) if statuses == {201} else 0
         harm = f"the restore deleted {lost} confirmed writes, and exited with {restore.returncode}" if lost else ""
+        if statuses == {503}:
+            counts = "SELECT count(*), count(*) FILTER (WHERE _id LIKE 'live%') FROM \"logs-1\""
+            status, answer = c.sql(0, counts, freshness="latest")
+            say("documents, and refused ones among them:", brief((status, answer)))
+            if restore.returncode != 0 or status != 200 or answer["rows"] != [[COUNT, 0]]:
+                harm = f"beside a refused feed, the restore exited with {restore.returncode} and left {brief((status, answer))}"
     else:
         status, answer = c.sql(0, "SELECT count(*) FROM logs", freshness="latest")
         health = c.call(0, "GET", "/_cluster/health")[1]

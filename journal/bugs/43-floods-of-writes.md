@@ -52,7 +52,7 @@ With paced writers it served 28 bulks a second of a capacity of 56. Someone who 
 **It is not the pauses.** The cores were no more idle in the flood than before it, and 00d821c, which had none, also served 61%. A run passes when its capacity happens to be measured low.
 In the flood, merges and the collector take about 0.9 cores more than while the capacity is measured, and refusals take more besides.
 
-**One cause was ours.** Since every index has a say, each refused bulk had all its action lines parsed, and its documents copied. `BulkParser.skim` now counts a bulk's bytes by index first, and parses only the lines that differ from the one before in more than their id.
+**One cause was ours.** Since every index has a say, each refused bulk had all its action lines parsed, and its documents copied. `BulkParser.skim` now counts a bulk's bytes by index first, and parses only the lines that differ from the one before in more than their id. A model's review later found that bulks which are applied in slices skipped this. They are skimmed too, if the body is all in memory (`BulkEndpointTest.aBulkIsRefusedWithoutBeingParsed`). One that is partly on disk is still parsed once before it is refused.
 A case in `BulkEndpointTest` failed without it. It costs one more pass over each bulk of 16 KB or more. A bulk whose lines change their action or index more than 15 times is still parsed before it is refused.
 
 **The pacing was attacked too.** Loading 1.2 million rows into one node took 19.3 s against 19.2 s at f5f98ea, and into one shard 24.9 s against 24.4 s. Tiny flushes could make flushing look slow, but beside 200 shards that

@@ -3,7 +3,10 @@ package io.cutline.acceptance.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.cutline.acceptance.sql.Comparison.Verdict;
+import java.io.IOException;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -81,6 +84,20 @@ class RowByRowTest {
 
         assertThat(twins.overHttp(Query.of(sum.formatted("+")))).contains("[[14400000000]]");
         assertThat(twins.overHttp(Query.of(sum.formatted("/")))).contains("division by zero");
+    }
+
+    /** Each run of the subquery visits both documents of {@code u}. */
+    @Test
+    void manyRowsTakeFewRuns(Twins twins) throws IOException, SQLException {
+        twins.load(Fixture.tables(twins.postgres(), GuardedSubqueriesTest.TABLES), Layout.ORDINARY);
+        String sql =
+                "SELECT sum((SELECT min(v + i) FROM u)) FROM generate_series(0, 119999) i WHERE " + TRUE_AT_SECOND_RUN;
+
+        JsonNode reply = new ObjectMapper().readTree(twins.overHttp(Query.of(sql)));
+
+        assertThat(reply.path("rows")).hasToString("[[7200180000]]");
+        long runs = reply.at("/stats/docs_visited/u").asLong() / 2;
+        assertThat(runs).isBetween(2L, 20L);
     }
 
     @Test

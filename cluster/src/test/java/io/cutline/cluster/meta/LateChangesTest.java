@@ -195,12 +195,26 @@ class LateChangesTest {
         submit("n1", putUser("ana"));
         long deleted =
                 submit("n1", new Command.DeleteUser("ana", Optional.empty())).getNow(0L);
+        assertThat(clients.get("n1").lastRevocation()).isPositive().isEqualTo(deleted);
         long added = submit("n1", putUser("ana")).getNow(0L);
         sim.network().heal();
         sim.run(Duration.ofSeconds(10));
 
         assertThat(clients.get("n1").lastRevocation()).isEqualTo(added);
         assertThat(clients.get("n2").lastRevocation()).isGreaterThan(deleted);
+    }
+
+    @Test
+    void aNodeThatMissedAUsersWholeLifeKnowsThatOneMayHaveGone() {
+        sim.network().isolate("n2", NODES);
+        submit("n1", putUser("ana"));
+        long deleted =
+                submit("n1", new Command.DeleteUser("ana", Optional.empty())).getNow(0L);
+        assertThat(clients.get("n2").lastRevocation()).isLessThan(deleted);
+        sim.network().heal();
+        sim.run(Duration.ofSeconds(10));
+
+        assertThat(clients.get("n2").lastRevocation()).isGreaterThanOrEqualTo(deleted);
     }
 
     private static Command putUser(String name) {

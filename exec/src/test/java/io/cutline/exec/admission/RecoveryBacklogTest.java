@@ -55,7 +55,9 @@ class RecoveryBacklogTest {
 
     @Test
     void withNoFaultTheSameBacklogIsRefused() {
-        assertThat(refused(slowed(0, 45, false))).isPositive();
+        SimulatedLoad load = slowed(0, 45, false);
+        assertThat(load.sent(0, 30, _ -> true)).isNotEmpty().allMatch(one -> one.answered());
+        assertThat(load.sent(30, 45, _ -> true)).anyMatch(one -> !one.answered());
     }
 
     @Test

@@ -60,6 +60,7 @@ public final class BulkEndpoint {
     Reply bulk(Request request) {
         long startNanos = System.nanoTime();
         boolean refresh = Refresh.isAskedFor(request);
+        refuseUnparsed(request);
         Outcome outcome = BulkSlices.exceeds(request.content(), request.memory().partBytes())
                 ? inSlices(request)
                 : atOnce(request);
@@ -80,7 +81,6 @@ public final class BulkEndpoint {
     }
 
     private Outcome atOnce(Request request) {
-        refuseUnparsed(request);
         BulkRoom room = new BulkRoom(documents);
         List<BulkItem> items =
                 BulkParser.parse(request.body(), request.segment("index"), request.memory(), room::count);
@@ -175,7 +175,9 @@ public final class BulkEndpoint {
     /** Most bulks of a flood are refused, and parsing them would take much of the cores from those that are not. */
     private void refuseUnparsed(Request request) {
         BulkRoom room = new BulkRoom(documents);
-        if (BulkParser.skim(request.body(), request.segment("index"), room::count)) {
+        // A larger body is partly on disk, and must not be read into one array.
+        boolean isInMemory = request.content().size() <= request.memory().partBytes();
+        if (isInMemory && BulkParser.skim(request.body(), request.segment("index"), room::count)) {
             room.ask();
         }
     }

@@ -36,6 +36,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One index is flooded. The catalog then forgets every index, so that an item that finds room is answered at once, with 404. */
 class BulkEndpointTest {
@@ -48,7 +50,7 @@ class BulkEndpointTest {
             Mapping.EMPTY,
             List.of(new GroupInfo(new UUID(1, 0), 0, 1, List.of("away"), List.of("away"))));
 
-    private final Budget budget = new Budget(64 << 20);
+    private Budget budget = new Budget(64 << 20);
     private ClusterState known = ClusterState.EMPTY.withIndex(FLOODED);
     private BulkEndpoint endpoint;
 
@@ -95,9 +97,11 @@ class BulkEndpointTest {
                 .hasMessageContaining("faster");
     }
 
-    /** Each item that is parsed is charged for. */
-    @Test
-    void aBulkIsRefusedWithoutBeingParsed() {
+    /** Each item that is parsed is charged for. With the smaller budget, the bulk would be applied in slices. */
+    @ParameterizedTest
+    @ValueSource(ints = {1 << 20, 64 << 20})
+    void aBulkIsRefusedWithoutBeingParsed(int budgetBytes) {
+        budget = new Budget(budgetBytes);
         String body = numbered("{\"index\": {\"_index\": \"flooded\", \"_id\": \"%d\"}}\n{\"k\":1}\n", 500)
                 + numbered("{\"delete\":{\"_id\":\"d%d\",\"_index\":\"flooded\"}}\r\n", 500);
         assertThatThrownBy(() -> statuses(items("calm", 1) + "\n" + body)).hasMessageContaining("faster");

@@ -25,6 +25,7 @@ class AuditLogTest {
             IntStream.range(0, 500).forEach(n -> audit.log(Audit.Event.LOGIN_FAILED, Map.of("n", n)));
         }
         assertThat(dir.toFile().listFiles(File::isFile)).hasSize(11).allMatch(file -> file.length() <= 1000);
+        assertThat(dir.resolve("made").toFile().listFiles()).hasSize(1).allMatch(file -> file.length() <= 1000);
         assertThat(Files.readAllLines(dir.resolve("changes.log"))).hasSize(1);
         assertThat(Files.readAllLines(dir.resolve("access.log")).getLast()).endsWith("\"n\":499}");
     }
@@ -42,6 +43,8 @@ class AuditLogTest {
             }
         }
         assertThat(dir.resolve("made/ann.log")).content().contains("DELETE /orders");
+        assertThat(dir.resolve("made").toFile().listFiles()).hasSize(11).allMatch(file -> file.length() <= 1000);
+        assertThat(dir.resolve("failed").toFile().listFiles()).hasSize(10).allMatch(file -> file.length() <= 1000);
     }
 
     @Test

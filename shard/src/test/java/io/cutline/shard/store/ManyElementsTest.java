@@ -83,6 +83,16 @@ class ManyElementsTest {
             Expr isOne = Exprs.compare(Op.EQ, new Expr.Ref(0, Type.BIGINT), new Expr.Literal(Type.BIGINT, 1L));
             assertThat(one.rows(new ScanSpec(List.of(value.column()), isOne, List.of(), List.of(0)), 500))
                     .hasSize(501);
+            try (ShardReader reader = Scans.open(one.shard, 500)) {
+                List<List<Integer>> pieces = ((PartsReader) reader)
+                        .parts().stream()
+                                .map(part -> part.elements(LINES.nestingInside(), 500).stream()
+                                        .map(piece -> piece.rows())
+                                        .toList())
+                                .toList();
+                assertThat(pieces).anyMatch(ofPart -> ofPart.size() > 1);
+                assertThat(pieces.stream().flatMap(List::stream)).allMatch(rows -> rows <= 4_000_000);
+            }
         }
     }
 
