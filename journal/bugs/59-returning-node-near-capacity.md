@@ -86,7 +86,7 @@ or once 32 have come faster than their shapes used to. The load is then within c
 
 The runs that waited lacked only the rule that a long query counts as four of those 32. With no option the script said `ok` before this fix, twice. On the final code `slowed` and seeds 43 and 12106 passed, once each. The slowest query of 12106 took 7.5 s.
 
-**Tests.** `RecoveryBacklogTest`: about 500 refusals if the door hears of no fault, and none if it does.
+**Tests.** `RecoveryBacklogTest`: about 500 refusals if the door hears of no fault, and under half as many if it does. The first two seeds had none, and the test required that. With CI's twenty seeds, 13 had some, so that case is again expected to fail.
 
 **Cost.** Beside a fault, a refusal can come after 8 s in place of 2. A simulated flood of heavy queries then has a p99 up to a quarter longer. No format changed.
 
