@@ -91,3 +91,18 @@ The runs that waited lacked only the rule that a long query counts as four of th
 **Cost.** Beside a fault, a refusal can come after 8 s in place of 2. A simulated flood of heavy queries then has a p99 up to a quarter longer. No format changed.
 
 **Left.** With `shared`, the returning node takes half of the others' cores for some 25 s, at nine tenths of their capacity. No bounded wait covers that, so the script still says `BUG`. Its compiler and its catching up would have to give way to other processes.
+
+## Keeping promise 9 too
+
+**How it showed.** That fix let a query stay at the door for 8 s and then be refused, where promise 9 has it begin or be refused within 2. And 13 of 20 simulated seeds still had refusals.
+
+**Cause of those refusals.** While short queries wait, the long lane comes down to one at a time. So a few long ones used up their 6 s while the backlog was already shrinking. The first of them marked the whole backlog as a flood.
+
+**Fix.** When `max_queue_wait` is up, the query is refused or begins, and either is final. One that begins is planned and takes its cut then. It uses the workers in its old place in the queue, as a query that has begun may already wait for memory.
+After 6 s it runs beyond the window. The backlog is a flood only once over 16 of a lane do that together. With 8, four of the 20 seeds still had refusals. **Answers come no sooner than before.** What changes is that the cut is taken in time, and that no refusal comes late.
+
+**Where the promises do conflict.** If the nodes that are left cannot bear the load for good, the backlog has no bound. Some query must then be refused or time out, whatever the design. We refuse once the wait has passed about 8 s, since a longer queue would make every client late, and not only the excess.
+
+**Tests.** `RecoveryBacklogTest.eachQueryBeginsOrIsRefused…` and `aLoadNearCapacityIsNotRefused…`, which was expected to fail and now has no refusal in 20 seeds. `SessionTest.besideAFault…`.
+
+**Cost.** Such an answer's cut is up to 6 s older when it arrives, and is held for that long. Queries that have begun are still served after their backlog has been taken for a flood.

@@ -150,7 +150,7 @@ public final class Admission {
             usualLoad.noteArrival(shape, now());
             if (lane.waiting() == 0 && lane.hasRoom()) {
                 run(ticket, lane);
-                ticket.admitted.complete(null);
+                ticket.letRun();
                 return ticket;
             }
             Lane.Queue queue = lane.queueFor(ticket);
@@ -162,7 +162,11 @@ public final class Admission {
                 queue.add(ticket);
                 ticket.state = new State.Waiting(
                         queue,
-                        maxWait.isZero() ? () -> {} : clock.schedule(maxWait, () -> expire(ticket, lane, maxWait)));
+                        maxWait.isZero()
+                                ? () -> {}
+                                : clock.schedule(
+                                        maxWait,
+                                        () -> expire(ticket, lane, maxWait).run()));
                 keepTicking();
                 return ticket;
             }
@@ -228,39 +232,44 @@ public final class Admission {
     private boolean waitsOutAFault(Ticket ticket, Duration maxWait) {
         // Its shape may have been new when it came.
         boolean isLong = costs.asMap().getOrDefault(ticket.shape, UNKNOWN).cpuNanos() > LONG_CPU_NANOS;
-        return mayBeExcused(maxWait)
-                && usualLoad.excuses(ticket.shape, isLong, now() - ticket.sinceNanos - maxWait.toNanos(), now());
+        return mayBeExcused(maxWait) && usualLoad.excuses(ticket.shape, isLong, now());
     }
 
     private boolean beginsCold(Ticket ticket, Duration maxWait) {
         return mayBeExcused(maxWait) && coldStart.excuses(ticket.sinceNanos, running(), now());
     }
 
-    private void expire(Ticket ticket, Lane lane, Duration maxWait) {
-        boolean excused;
-        synchronized (this) {
-            if (!(ticket.state instanceof State.Waiting waiting)) {
-                return;
-            }
-            if (waitsOutAFault(ticket, maxWait)) {
-                ticket.state = new State.Waiting(
-                        waiting.queue(), clock.schedule(UsualLoad.GRACE, () -> expire(ticket, lane, maxWait)));
-                return;
-            }
-            excused = beginsCold(ticket, maxWait);
-            leave(ticket, new State.Closed());
-            if (excused) {
-                run(ticket, lane);
-            } else {
-                waiting.queue().noteExpiry(now());
-                refused++;
-            }
+    /** The query begins now or is refused, and either is final. Gives what tells it so, to be run without the lock. */
+    private synchronized Runnable expire(Ticket ticket, Lane lane, Duration maxWait) {
+        if (!(ticket.state instanceof State.Waiting waiting)) {
+            return () -> {};
         }
+        if (waitsOutAFault(ticket, maxWait)) {
+            ticket.state = new State.Waiting(
+                    waiting.queue(), clock.schedule(UsualLoad.GRACE, () -> runOutOfTurn(ticket, lane)));
+            return () -> ticket.admitted.complete(null);
+        }
+        boolean excused = beginsCold(ticket, maxWait);
+        leave(ticket, new State.Closed());
         if (excused) {
-            ticket.admitted.complete(null);
-        } else {
-            ticket.admitted.completeExceptionally(refusal("did not begin", maxWait));
+            run(ticket, lane);
+            return ticket::letRun;
         }
+        waiting.queue().noteExpiry(now());
+        refused++;
+        return () -> ticket.admitted.completeExceptionally(refusal("did not begin", maxWait));
+    }
+
+    private void runOutOfTurn(Ticket ticket, Lane lane) {
+        synchronized (this) {
+            if (!(ticket.state instanceof State.Waiting)) {
+                return;
+            }
+            usualLoad.noteOverrun(lane.running.size() - lane.window.size());
+            leave(ticket, new State.Closed());
+            run(ticket, lane);
+        }
+        ticket.letRun();
     }
 
     synchronized void resume(Ticket ticket) {
@@ -290,7 +299,7 @@ public final class Admission {
         Ticket ticket = new Ticket(this, 0, 0, now());
         if (lane.waiting() == 0 && lane.hasRoom()) {
             run(ticket, lane);
-            ticket.admitted.complete(null);
+            ticket.letRun();
         } else if (mayWait) {
             Lane.Queue queue = lane.queueFor(ticket);
             queue.add(ticket);
@@ -344,7 +353,7 @@ public final class Admission {
                 }
             }
         }
-        admitted.forEach(ticket -> ticket.admitted.complete(null));
+        admitted.forEach(Ticket::letRun);
     }
 
     private void adjust(long nowNanos) {

@@ -24,6 +24,7 @@ public final class Ticket implements AutoCloseable {
     final long expectedNanos;
 
     final CompletableFuture<Void> admitted = new CompletableFuture<>();
+    private final CompletableFuture<Void> turn = new CompletableFuture<>();
     private final Admission admission;
 
     State state = new State.Idle();
@@ -54,6 +55,16 @@ public final class Ticket implements AutoCloseable {
     /** Completes when the query may begin, or fails when it has waited for as long as it may. */
     public CompletableFuture<Void> admitted() {
         return admitted;
+    }
+
+    /** Completes when a query that has begun may use the workers. Only beside a fault is that later. It never fails. */
+    public CompletableFuture<Void> turn() {
+        return turn;
+    }
+
+    void letRun() {
+        turn.complete(null);
+        admitted.complete(null);
     }
 
     /** Says that the client has been given rows. Unless it soon asks for more, the query stops taking room. */

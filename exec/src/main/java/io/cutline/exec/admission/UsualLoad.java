@@ -9,14 +9,14 @@ import java.util.OptionalLong;
 
 /**
  * Tells a backlog that a fault has caused from a flood. While a node is away or catches up, the others are slower for a while. If
- * queries come no faster than they used to, those whose wait is up then keep their places for a while. To begin them
- * beyond the window, as a {@link ColdStart} does, would fill the memory and slow the others further.
+ * queries come no faster than they used to, those whose wait is up then begin: they are planned, take their cuts, and can no longer be
+ * refused. But they use the workers only in their {@link Ticket#turn}, since all at once would fill the memory.
  *
  * <p>A backlog that outgrows its bounds is a flood, and stays one until it has gone. Arrivals are counted and not weighed, since a
  * slow cluster inflates their cost. For the holder of {@link Admission}'s lock.
  */
 final class UsualLoad {
-    /** How much longer than its limit a query may wait. */
+    /** A query that has begun waits no longer than this for its turn. */
     static final Duration GRACE = Duration.ofSeconds(6);
 
     private static final double NOW_NANOS = Duration.ofSeconds(2).toNanos();
@@ -35,6 +35,9 @@ final class UsualLoad {
     private static final int MOST_UNUSUAL = 32;
 
     private static final int A_LONG_ONE_COUNTS = 4;
+
+    /** Long queries miss their turn while short ones wait, however small the backlog. It is too large only if they then pile up. */
+    private static final int MOST_OVERRUN = 16;
 
     /** Two counts, which fade at different speeds. */
     private record Arrivals(double now, double lately, long atNanos) {
@@ -85,8 +88,8 @@ final class UsualLoad {
         byShape.asMap().merge(shape, one, Arrivals::plus);
     }
 
-    /** Takes note of a query that cannot begin in time, and says whether it may wait on. */
-    boolean excuses(int shape, boolean isLong, long lateNanos, long nowNanos) {
+    /** Takes note of a query that cannot begin in time, and says whether it begins all the same. */
+    boolean excuses(int shape, boolean isLong, long nowNanos) {
         if (!isWithin(CALM_NANOS, overdueNanos, nowNanos)) {
             backlogSinceNanos = nowNanos;
             unusual = 0;
@@ -98,10 +101,13 @@ final class UsualLoad {
             unusual += isLong ? A_LONG_ONE_COUNTS : 1;
         }
         boolean besideFault = isWithin(FAULT_LASTS_NANOS, faultNanos, nowNanos);
-        isFlood |= unusual > MOST_UNUSUAL
-                || lateNanos >= GRACE.toNanos()
-                || (!besideFault && nowNanos - backlogSinceNanos > CALM_NANOS);
+        isFlood |= unusual > MOST_UNUSUAL || (!besideFault && nowNanos - backlogSinceNanos > CALM_NANOS);
         return besideFault && !isFlood;
+    }
+
+    /** Takes note that a query's turn has not come in time, and that so many of its lane already run beyond the window. */
+    void noteOverrun(int queries) {
+        isFlood |= queries > MOST_OVERRUN;
     }
 
     private static boolean isWithin(long spanNanos, OptionalLong thenNanos, long nowNanos) {

@@ -98,6 +98,11 @@ final class CancellationToken implements AutoCloseable {
         await(given.admitted());
     }
 
+    /** Waits until a statement that has begun may use the workers. */
+    void awaitTurn() {
+        ticket.map(Ticket::turn).filter(turn -> !turn.isDone()).ifPresent(this::await);
+    }
+
     /** Does work that a client is waiting for. Between such calls the statement goes at its client's pace. */
     <T> T forClient(Supplier<T> work) {
         ticket.ifPresent(Ticket::resume);
