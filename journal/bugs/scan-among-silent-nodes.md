@@ -15,7 +15,7 @@ Work that its coordinator can do itself, such as a question to a view's owner, i
 
 **Cost.** In that state a coordinator sends each such replica about five small calls a second. Where all nodes are over 7 s late, a scan fails that used to be answered after a minute or two, or never. No format or protocol changed.
 
-**Left.** Through relays the failure takes 10.9 s from the scan's start, as the relays are given up first.
+Through relays the failure still took 10.9 s from the scan's start. [That has its own entry](k56-lost-shard-through-relays.md).
 
 **Attacked.** Someone who had not written the fix compared it with the code before it in 138 simulated cases: 8 and 32 nodes that were all 0 to 5 s late, with and without relays, most beside one that was paused, slow, or silent only to queries.
 No one node failed a scan. Scans newly failed only where all nodes were paused for 9 s, or the coordinator itself was 9 s late.

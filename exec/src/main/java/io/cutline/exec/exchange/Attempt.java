@@ -32,7 +32,7 @@ final class Attempt {
         this.task = task;
         this.sentNanos = sentNanos;
         first = splits.getFirst().isIdle();
-        splits.forEach(split -> split.attempts.add(this));
+        splits.forEach(split -> split.add(this));
         workNanos = task.workNanos();
         peer.requestOpened(workNanos);
     }

@@ -398,11 +398,14 @@ public final class Exchange<P> implements AutoCloseable {
         }
     }
 
-    /** A lost probe hides a node's return until it times out. So silence fails a query only after a fresh one. */
+    /** A lost probe hides a node's return until it times out. So silence fails a query only when its time is up, and after a fresh one. */
     private void failUnlessHeard(Split split) {
         List<String> silent = split.silentNodes();
         if (silent.isEmpty()) {
             throw split.failure(stage.name());
+        }
+        if (!split.isOutOfTime(now())) {
+            return;
         }
         silent.forEach(node -> exchanges.health.peer(node).probeAfresh());
         later(LAST_PROBE_WAIT, () -> {
@@ -428,9 +431,7 @@ public final class Exchange<P> implements AutoCloseable {
             traffic = traffic.retried();
             var setback = Split.Setback.silence(now() - silentNanos, now());
             attempt.splits.forEach(split -> setBack(split, attempt.node, setback));
-            if (isAmongTheLate(attempt)) {
-                attempt.splits.forEach(split -> setBackThoseAsSilent(split, silentNanos));
-            }
+            attempt.splits.forEach(split -> setBackThoseAsSilent(split, silentNanos));
             advance();
             return;
         }
@@ -449,6 +450,13 @@ public final class Exchange<P> implements AutoCloseable {
             attempt.nodes().forEach(node -> exchanges.health.peer(node).probePatiently());
         } else if (silent && attempt.isLastResort()) {
             attempt.peer.probePatiently();
+        } else if (silent && hasNoBetterNode(attempt)) {
+            attempt.nodes().forEach(node -> exchanges.health.peer(node).probe());
+        }
+        if (silent) {
+            attempt.splits.stream()
+                    .filter(split -> split.isOutOfTime(now()))
+                    .forEach(split -> setBackThoseAsSilent(split, silentNanos));
         }
         if ((silent && !exchanges.health.mostAreLate()) || isStuckAlone(attempt)) {
             stage.assign(attempt.unhedged(), this::hedgeFromSilence);
@@ -463,13 +471,31 @@ public final class Exchange<P> implements AutoCloseable {
 
     /** A node whose replies all come late is left for any better. If there is none, it is only busy for as long as they do come. */
     private boolean isLost(Attempt attempt, long silentNanos) {
-        return silentNanos > stage.limits().lostAfter().toNanos()
+        // To wait out each relay in turn would leave the replicas no time, so what is known of one already counts too.
+        boolean relay = attempt.splits.getFirst().isRange()
+                && silentNanos > stage.limits().hedgeAfter().toNanos();
+        return (relay ? attempt.peer.unansweredNanos() : silentNanos)
+                        > stage.limits().lostAfter().toNanos()
                 && !(answersQueries(attempt.peer) && (attempt.isLastResort() || isAmongTheLate(attempt)));
     }
 
     /** Whether its other nodes are likely no better, and it is not work that can be left for somebody else. */
     private boolean isAmongTheLate(Attempt attempt) {
-        return attempt.splits.stream().noneMatch(Split::isOptional) && exchanges.health.mostAreLate();
+        return attempt.splits.stream().noneMatch(Split::isOptional) && hasNoBetterNode(attempt);
+    }
+
+    private boolean hasNoBetterNode(Attempt attempt) {
+        return exchanges.health.mostAreLate() || isAmongSuspects(attempt);
+    }
+
+    /** Small nodes that are all suspect get no {@link #hedgeFromSilence hedges}. A mere queue among them passes sooner than this. */
+    private boolean isAmongSuspects(Attempt attempt) {
+        return exchanges.health.timings().areSparing()
+                && attempt.peer.unansweredNanos() > stage.limits().lostAfter().toNanos() / 3
+                && attempt.splits.stream()
+                        .anyMatch(split -> split.nodes().stream()
+                                .map(exchanges.health::peer)
+                                .allMatch(Peer::isSuspect));
     }
 
     /** A node that answers only on other lanes is never silent, and while all are suspect no other hedge would leave it. */
@@ -485,7 +511,7 @@ public final class Exchange<P> implements AutoCloseable {
     }
 
     /**
-     * While most nodes are late, a task is not hedged, and its other nodes are only probed. Were they given up only in turn, they
+     * While most nodes are late, or all of a set of small ones, a task is not hedged, and its other nodes are only probed. Were they given up only in turn, they
      * would never be found silent at once, and the query would never fail.
      */
     private void setBackThoseAsSilent(Split split, long silentNanos) {

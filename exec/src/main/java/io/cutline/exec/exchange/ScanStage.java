@@ -133,7 +133,9 @@ final class ScanStage implements Stage<Packed> {
         for (int i = unfinished.size() - 1; i >= 0; i--) {
             Split split = unfinished.get(i);
             if (split.isRange() ? above.isEmpty() && split.isSpent() : split.isIdle() && !liesInItsGroup(split)) {
-                unfinished.addAll(Splits.byGroup(index, unfinished.remove(i).cursors(), above.isPresent()));
+                List<Split> parts = Splits.byGroup(index, unfinished.remove(i).cursors(), above.isPresent());
+                parts.forEach(part -> part.succeed(split));
+                unfinished.addAll(parts);
             }
         }
     }

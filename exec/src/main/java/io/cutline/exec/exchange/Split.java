@@ -25,6 +25,9 @@ final class Split {
     /** A follower may not learn that a write is committed until a new leader is elected. */
     private static final long LONG_PATIENCE_NANOS = Duration.ofSeconds(15).toNanos();
 
+    /** For silent replicas, relays included. A lost shard must fail its query within 10 s. */
+    private static final long LONGEST_WAIT_NANOS = Duration.ofSeconds(8).toNanos();
+
     /** A replica that has dropped a cut never gets it back, so there is nothing to wait for. */
     private static final long EXPIRED_PATIENCE_NANOS = Duration.ofMillis(20).toNanos();
 
@@ -81,6 +84,11 @@ final class Split {
     private List<ShardCursor> cursors;
     /** The last from each node, since the cursors last moved. */
     private final Map<String, Setback> setbacks = new TreeMap<>();
+
+    /** When the cursors that were last asked for were first asked for, be it from a relay. */
+    private long askedNanos;
+
+    private boolean asked;
 
     /** @param cursors in rising order of shard */
     Split(Kind kind, List<ShardCursor> cursors, int homeShard, List<String> nodes) {
@@ -158,7 +166,25 @@ final class Split {
         }
         cursors = remaining;
         setbacks.clear();
+        asked = false;
         return true;
+    }
+
+    void add(Attempt attempt) {
+        askedNanos = asked ? askedNanos : attempt.sentNanos;
+        asked = true;
+        attempts.add(attempt);
+    }
+
+    /** For a part of a split that is divided. The time that the whole has waited is not granted again. */
+    void succeed(Split whole) {
+        askedNanos = whole.askedNanos;
+        asked = whole.asked || whole.isSpent();
+    }
+
+    /** Whether its replicas' silence may fail the query. */
+    boolean isOutOfTime(long nowNanos) {
+        return kind == Kind.GROUP && asked && nowNanos - askedNanos >= LONGEST_WAIT_NANOS;
     }
 
     void setBack(String node, Setback setback) {

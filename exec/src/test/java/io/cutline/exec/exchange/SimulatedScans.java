@@ -25,6 +25,8 @@ import io.cutline.net.state.ClusterState;
 import io.cutline.net.state.GroupInfo;
 import io.cutline.net.state.IndexInfo;
 import io.cutline.net.state.IndexSettings;
+import io.cutline.net.state.NodeInfo;
+import io.cutline.net.state.NodeTraits;
 import io.cutline.plan.physical.ShardCursor;
 import io.cutline.plan.physical.Step;
 import io.cutline.simulation.SimNode;
@@ -142,6 +144,20 @@ final class SimulatedScans {
         index = new IndexInfo(
                 "orders", new UUID(0, 0), 0, true, new IndexSettings(shards, 2, 10), Mapping.EMPTY, groups);
         known = new ClusterState(1, Map.of(), Map.of(index.name(), index));
+    }
+
+    /** Lists every worker with one core, so that many of them use the sparing timings. */
+    void makeNodesSmall() {
+        Map<String, NodeInfo> nodes = new TreeMap<>();
+        for (String name : localWorkers.keySet()) {
+            nodes.put(name, new NodeInfo(name, "", "", "", "", true, false, new NodeTraits(1, true, true)));
+        }
+        known = new ClusterState(2, nodes, known.indices());
+        dispatchers.values().forEach(exchanges -> exchanges.health.see(known));
+    }
+
+    List<GroupInfo> groups() {
+        return index.groups();
     }
 
     static List<Long> allRows(int shards) {
