@@ -102,7 +102,8 @@ final class JoinTasks {
             var task = new JoinTask(query.withPatience(control.patienceMillis()), from(cursors), mostBytes);
             stragglers.asked(name);
             var call = coordinator.host().transport().call(node, JoinTask.RUN, task, TIMEOUT);
-            call.thenAccept(reply -> reply.pages().ifPresent(_ -> stragglers.answered(name)));
+            call.thenAccept(reply ->
+                    reply.pages().ifPresentOrElse(_ -> stragglers.answered(name), () -> stragglers.declined(name)));
             return call;
         }
 

@@ -25,6 +25,31 @@ class StragglersTest {
     }
 
     @Test
+    void aTaskWhoseSiblingsAllFoundNoRoomIsTimedByTheLastOfThem() {
+        TASKS.forEach(stragglers::asked);
+        stragglers.declined("a");
+        seconds = 2;
+        stragglers.declined("b");
+        seconds = 9;
+        assertThat(TASKS).noneMatch(stragglers::includes);
+        seconds = 11;
+        assertThat(TASKS).filteredOn(stragglers::includes).containsExactly("c");
+    }
+
+    @Test
+    void aSiblingThatFoundNoRoomIsNeitherWaitedForNorTakenAsQuick() {
+        TASKS.forEach(stragglers::asked);
+        stragglers.declined("a");
+        seconds = 2;
+        assertThat(TASKS).noneMatch(stragglers::includes);
+        stragglers.answered("b");
+        seconds = 9;
+        assertThat(TASKS).noneMatch(stragglers::includes);
+        seconds = 11;
+        assertThat(TASKS).filteredOn(stragglers::includes).containsExactly("c");
+    }
+
+    @Test
     void aLaterChunkIsTimedFromItsOwnCall() {
         TASKS.forEach(stragglers::asked);
         seconds = 1;
