@@ -13,6 +13,19 @@ this one has no request open. That keeps scans that are merely long from all bei
 
 **Cost.** Beyond the budget, each coordinator may have one needless hedge open with each node.
 
-**What is left.** A lost request still waits for its timeout if the budget is spent and no other replica is ever idle, if there is no other replica, or if it is background work.
-
 **Attacked,** with [the fix for overloaded replicas](50-overloaded-replicas.md). No row was doubled or missing.
+
+## Where there is nobody to hedge to
+
+**How it showed.** By reading (K64). A lost request still waited for its timeout if no other replica was ever idle, if there was none, or if it was background work. A task of a divided join has no timeout to speak of.
+
+**Cause.** The sender cannot tell a lost request from a long one. Only the receiver can.
+
+**Fix.** A connection is already checked twice a second. A call that is still open at its second check is named in a ping, once, and the receiver disowns it if it is not running there. Frames keep their order, so the request has
+arrived by then or never will, and a reply leaves before its call stops counting as running. The call fails as any does that got no reply. The control lane keeps to its timeouts, which are short.
+
+**Considered.** One free hedge to each busy replica would not help: where the budget stays spent, long scans are the reason, and they would take those hedges too.
+
+**Test.** `LostRequestTest`, on the real transport. Without the fix its call never ends. TCP loses no single request, so this takes a proxy that does.
+
+**Cost.** At most two small frames a second on a connection that has slow calls. An older build ignores the ids, and a request that is lost on the way to it waits as before.

@@ -96,11 +96,14 @@ sealed interface Frame {
     @Tag(6)
     record Failure(long id, ErrorCode code, String message) implements Frame {}
 
-    /** The node has no handler for the call, as when it is starting. */
+    /** The node has no handler for the call, as when it is starting, or the request never arrived. */
     @Tag(7)
     record NotServed(long id) implements Frame {}
 
-    /** Sent by the caller on a quiet connection, and echoed. */
+    /**
+     * Sent by the caller on a quiet connection, and echoed. The ids of calls may follow, and each that is not running there is then
+     * {@link NotServed}. An older build does not read them.
+     */
     @Tag(8)
     record Ping() implements Frame {}
 

@@ -61,8 +61,21 @@ final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
             case Frame.Request request when peer != null -> dispatch(channel, request, in);
             case Frame.Cancel(long id) ->
                 Optional.ofNullable(running.remove(id)).ifPresent(call -> call.cancel(false));
-            case Frame.Ping ping -> channelWriter.send(ping.encode());
+            case Frame.Ping ping -> {
+                disownUnknown(in);
+                channelWriter.send(ping.encode());
+            }
             default -> channel.close();
+        }
+    }
+
+    /** A call that has ended has had its reply sent before this, so the caller ignores it. */
+    private void disownUnknown(WireIn ids) {
+        while (peer != null && ids.hasMore()) {
+            long id = ids.readLong();
+            if (!running.containsKey(id)) {
+                channelWriter.send(new Frame.NotServed(id).encode());
+            }
         }
     }
 
@@ -148,8 +161,8 @@ final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
                         .encode(out -> service.rpc().reply().write(out, value)))
                 .exceptionally(failure -> encodeFailure(id, service.forCaller(failure)))
                 .thenAccept(frame -> {
-                    running.remove(id);
                     channelWriter.send(frame);
+                    running.remove(id);
                 });
     }
 

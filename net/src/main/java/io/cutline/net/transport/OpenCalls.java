@@ -54,6 +54,10 @@ final class OpenCalls {
         return Optional.ofNullable(calls.remove(id));
     }
 
+    boolean contains(long id) {
+        return calls.containsKey(id);
+    }
+
     boolean isEmpty() {
         return calls.isEmpty();
     }

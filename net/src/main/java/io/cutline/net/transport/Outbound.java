@@ -22,10 +22,14 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -61,7 +65,11 @@ final class Outbound extends SimpleChannelInboundHandler<ByteBuf> {
     /** Null until the peer has welcomed us. */
     private volatile ChannelWriter channelWriter;
 
+    /** The calls that were sent since the last check. Those of the control lane are left to their short timeouts. */
+    private final Queue<Long> justSent = new ConcurrentLinkedQueue<>();
+
     // Written only by the thread.
+    private final List<Long> sentBeforeLastCheck = new ArrayList<>();
     private final Map<Call<?>, ByteBuf> early = new LinkedHashMap<>();
     private Channel channel;
     private Future<?> checks;
@@ -168,6 +176,9 @@ final class Outbound extends SimpleChannelInboundHandler<ByteBuf> {
         if (!call.reply().isDone()) {
             awaitingWord = true;
             channelWriter.send(frame);
+            if (hello.lane() != Rpc.Lane.CONTROL) {
+                justSent.add(call.id());
+            }
         }
     }
 
@@ -199,7 +210,8 @@ final class Outbound extends SimpleChannelInboundHandler<ByteBuf> {
                 });
             case Frame.Failure(long id, ErrorCode code, String message) ->
                 finish(id, call -> call.reply().completeExceptionally(new CutlineException(code, message)));
-            case Frame.NotServed(long id) -> finish(id, call -> calls.fail(call, "it is not ready"));
+            case Frame.NotServed(long id) ->
+                finish(id, call -> calls.fail(call, "it is not ready, or did not get the request"));
             case Frame.Refused(String reason) -> close(reason);
             case Frame.Ping _ -> {}
             default -> close("it broke the protocol");
@@ -232,6 +244,7 @@ final class Outbound extends SimpleChannelInboundHandler<ByteBuf> {
     /** Counts checks and not time, so that a pause of this process is not blamed on the peer. */
     private void checkSilence() {
         scheduleCheck();
+        askAfterLingeringCalls();
         if (!awaitingWord && calls.isEmpty()) {
             return;
         }
@@ -246,6 +259,18 @@ final class Outbound extends SimpleChannelInboundHandler<ByteBuf> {
         } else if (channelWriter != null
                 && silentChecks > (hello.lane() == Rpc.Lane.CONTROL ? CHECKS_BEFORE_PING_CONTROL : 1)) {
             channelWriter.send(new Frame.Ping().encode());
+        }
+    }
+
+    /** Once for each, since only the peer can tell a request that was lost on the way from one that takes long. */
+    private void askAfterLingeringCalls() {
+        sentBeforeLastCheck.removeIf(id -> !calls.contains(id));
+        if (!sentBeforeLastCheck.isEmpty()) {
+            channelWriter.send(new Frame.Ping().encode(out -> sentBeforeLastCheck.forEach(out::writeLong)));
+        }
+        sentBeforeLastCheck.clear();
+        for (Long id; (id = justSent.poll()) != null; ) {
+            sentBeforeLastCheck.add(id);
         }
     }
 
