@@ -17,7 +17,18 @@ Those calls are [sent again](../resending-writes.md) as after any lost answer, u
 **Cost.** A relay pings those leaders twice as often. Where no relay is fit a call goes straight to its leader, so nodes have more peers in a fault,
 and always between sites that are over 80 ms apart.
 
-**What is left.** A narrow relay is tried again once its backlog has drained, or 5 s after it timed out, and then holds up some writes again, for under 5 s in simulation.
-
 **Attacked.** Someone who had not written the fix ran `ResendSimulationTest`'s story for 100 seeds with relays that were also slow by up to 3 s, or held writes back as long and delivered them after they were given up. None was applied twice or got a wrong number,
 and where no replica restarted all got through. Order within a bulk was not tried. Then one sender flooded a leader whose link was narrow, steadily and in bursts of 3 s of its capacity. No write failed, but up to 45% more copies arrived than were written, since abandoned calls still use the link.
+
+## A narrow relay was tried again and again
+
+**How it showed.** In simulation (K64). It was used again once its backlog had drained, or 5 s after it timed out, and each time held up some writes for seconds.
+
+**Cause.** The sender remembered nothing, and a narrow link looks well as soon as it is avoided.
+
+**Fix.** `BadWays` remembers each relay that held up calls, by destination, so that one leader's narrow link closes no way to the others. It is avoided for 5 s, and at each relapse for six times as long, up to 18 minutes.
+
+**Test.** `BadRelayWriteTest.aRelayThatStaysShort…` failed before. `oneThatWasShortOfItOnce…` checks that a passing fault is forgiven.
+
+**Cost.** A relay that has recovered may be passed over for those minutes. A lasting fault is still tried four times in its first four minutes, and then about three times an hour: nothing but traffic can show that a link is wide again.
+No message changed.

@@ -162,6 +162,28 @@ class BadRelayWriteTest {
     }
 
     @Test
+    void aRelayThatStaysShortOfBandwidthIsTriedEverMoreSeldom() {
+        bytesPerSecond.put(RELAY, 40_000L);
+        keepWriting(60);
+        assertTakeLessThan(Duration.ofMillis(50), keepWriting(120));
+    }
+
+    @Test
+    void oneThatWasShortOfItOnceIsSoonUsedAgain() {
+        bytesPerSecond.put(RELAY, 40_000L);
+        keepWriting(4);
+        bytesPerSecond.clear();
+        keepWriting(40);
+        long before = carriedByRelay();
+        keepWriting(1);
+        assertThat(carriedByRelay()).isGreaterThan(before);
+    }
+
+    private long carriedByRelay() {
+        return sim.node(RELAY).orElseThrow().callsByName().get("made " + GroupCalls.REQUEST.name());
+    }
+
+    @Test
     void norDoesOneThatReachesOnlyTheSender() {
         sim.network().isolate(RELAY, NODES.subList(1, NODES.size()));
         assertTakeLessThan(Duration.ofSeconds(5), keepWriting(30));

@@ -25,7 +25,7 @@ import java.util.stream.IntStream;
  * neighbours. Calls that take the same hop at about the same time travel together, and each is answered by itself.
  *
  * <p>A call is delivered at most once, since no relay tries again. A relay that fails takes its calls with it. One that
- * has failed lately, lags or has a backlog is avoided, and where no relay is left a call goes straight to its
+ * has failed lately, lags, has a backlog or {@link BadWays keeps having one} is avoided, and where no relay is left a call goes straight to its
  * destination, with all the time that its caller gave it. Used only on the scheduler's thread.
  */
 public final class Relays {
@@ -68,6 +68,7 @@ public final class Relays {
     private final StreamingCall<Load, Receipt> carriage;
     private final Map<String, List<Waiting>> byHop = new HashMap<>();
     private final Set<Waiting> underWay = new LinkedHashSet<>();
+    private final BadWays badWays = new BadWays();
     private long gridVersion = -1;
     private Grid grid;
 
@@ -129,8 +130,15 @@ public final class Relays {
     private void abandonBacklogged() {
         for (Waiting call : List.copyOf(underWay)) {
             if (health.isBacklogged(call.hop(), call.parcel().to())) {
-                call.fate().complete(new Lost("writes queue at node " + call.hop()));
+                giveUp(call, "writes queue at node " + call.hop());
             }
+        }
+    }
+
+    private void giveUp(Waiting call, String reason) {
+        if (!call.fate().isDone()) {
+            badWays.note(call.hop(), call.parcel().to(), scheduler.nanoTime());
+            call.fate().complete(new Lost(reason));
         }
     }
 
@@ -160,8 +168,7 @@ public final class Relays {
                     if (failure != null) {
                         health.failed(hop);
                     }
-                    Lost lost = new Lost("node " + hop + " failed to relay");
-                    calls.forEach(call -> call.fate().complete(lost));
+                    calls.forEach(call -> giveUp(call, "node " + hop + " failed to relay"));
                 });
     }
 
@@ -178,6 +185,7 @@ public final class Relays {
                         destination,
                         hop -> catalog.state().isUp(hop)
                                 && health.isFitToRelay(hop)
+                                && !badWays.includes(hop, destination, scheduler.nanoTime())
                                 && !health.isBacklogged(hop, destination));
     }
 
