@@ -8,7 +8,7 @@ with Nodes(seeds=(0,)) as c:
     metadata, = os.listdir(f"{c.dir}/n0/groups"); c.seeds = (0, 1, 2)
     obstacles = [f"{c.nodes[c.launch(name)]['data']}/groups/{metadata}" for name in ("n1", "n2")]     # they hold back the metadata's new voters
     for obstacle in obstacles:
-        while not os.path.isdir(os.path.dirname(obstacle)): time.sleep(.1)
+        while not os.path.isfile(f"{os.path.dirname(obstacle)}/../node"): time.sleep(.1)     # a folder without it must hold no group
         open(obstacle, "w").close()
     c.launch("n0", slot=0); c.listening(0, 1, 2)
     while c.call(0, "GET", "/_cluster/health")[1].get("number_of_nodes") != 3: time.sleep(.3)

@@ -18,5 +18,15 @@ A model's independent test found that the last fix looked only through plain fil
 
 **Left.** A join runs the recursion until it has outgrown the other side, so one whose values soon overflow fails first. A correlated subquery is not stopped if the step has a condition that always holds. Nor is a `LEFT JOIN` whose `ON` has a subquery about the recursion's row.
 
-**A join that spills is still open.** It gives no row until it has read both sides, so `r LEFT JOIN generate_series(1, 15) m (id) ON m.id = n WHERE m.id IS NULL LIMIT 1` never ends over an endless `r`.
-`StrainedTest` showed that where it forces every join to spill. That statement and its form as a subquery passed under every other strain, and were taken out of the shared cases. They need a test of their own.
+## A join that spills
+
+It gave no row until it had read both sides, so `r LEFT JOIN generate_series(1, 15) m (id) ON m.id = n WHERE m.id IS NULL LIMIT 1` never ended over an endless `r`.
+`StrainedTest` showed that where it forces every join to spill. Two such cases were first taken out of `input-order.sql` to get a passing run. They are back, unchanged.
+
+**The fix.** A spilled join whose input comes from a recursion joins what it has after the first row, and again each time that the input has grown fourfold.
+
+**The cost.** Such a join reads its table about ten times for a million rows, and not once. That was not timed. Other joins keep their single pass: two
+spilled joins that both held a piece of their tables would leave each other little memory.
+
+A join has no fixed order, and the two first cases agree with PostgreSQL only because a portion ends at row 16. So two more were added whose answers need no order.
+A spilled `FULL JOIN` still reads its whole input first.

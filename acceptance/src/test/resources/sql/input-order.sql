@@ -87,6 +87,10 @@ SELECT array_agg(e), count(DISTINCT e) FROM makers a FULL JOIN makers b ON a.id 
 WITH w AS (SELECT id FROM makers LIMIT 3) SELECT array_agg(e), count(DISTINCT e), (SELECT count(*) FROM w), (SELECT bool_and(CASE WHEN (SELECT n < 9) THEN (SELECT max(n * m) FROM (VALUES (2), (3)) b (m)) > 0 END) FROM (VALUES (1), (2000000000)) a (n)) FROM w, unnest(ARRAY[3, 1, 0 * id]) e
 
 -- Recursions without an end.
+WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r) SELECT n FROM r LEFT JOIN generate_series(1, 10) m (id) ON m.id = n WHERE coalesce(m.id, -n) = -701 LIMIT 1
+WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r) SELECT count(*), sum(n), count(DISTINCT n) FROM (SELECT n FROM r LEFT JOIN generate_series(1, 10) m (id) ON m.id = n WHERE coalesce(m.id, -n) > -301 LIMIT 300) s
+WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r) SELECT n FROM r LEFT JOIN generate_series(1, 15) m (id) ON m.id = n WHERE m.id IS NULL LIMIT 1
+WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r) SELECT (SELECT n FROM r LEFT JOIN generate_series(1, 15) m (id) ON m.id = n WHERE m.id IS NULL LIMIT 1)
 WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r) SELECT EXISTS (SELECT n FROM r WHERE NOT EXISTS (SELECT FROM generate_series(1, 99) id WHERE id = n))
 WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r) SELECT n, lag(n) OVER (), first_value(n) OVER () FROM r LIMIT 3
 WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r) SELECT n, lead(n, 2) OVER (), sum(n) OVER (ROWS BETWEEN 2 PRECEDING AND 3 FOLLOWING) FROM r OFFSET 1020 LIMIT 6

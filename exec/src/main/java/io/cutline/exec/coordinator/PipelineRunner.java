@@ -304,10 +304,19 @@ final class PipelineRunner {
                     reader,
                     out);
         } else {
-            Sink sink = context.open(steps, out);
+            Sink sink = context.open(steps, mayBeEndless(pipeline), out);
             feed(pipeline.source(), sink);
             sink.finish();
         }
+    }
+
+    private static boolean mayBeEndless(Pipeline pipeline) {
+        return switch (pipeline.source()) {
+            case Pipeline.Recursion _ -> true;
+            case Pipeline.Union union -> union.inputs().stream().anyMatch(PipelineRunner::mayBeEndless);
+            case Pipeline.Apply apply -> mayBeEndless(apply.input());
+            default -> false;
+        };
     }
 
     /** A large table that is only looked up needs no other, so it is filled while the first join's is. */

@@ -52,6 +52,11 @@ public record Context(Memory memory, Runnable checkpoint, IntFunction<BuildSide>
 
     /** Starts the steps, each feeding the next, and gives the first. */
     public Sink open(List<Step> steps, Sink last) {
+        return open(steps, false, last);
+    }
+
+    /** The same, for an input that may be open: one that ends only when no more of it is wanted. */
+    public Sink open(List<Step> steps, boolean openInput, Sink last) {
         Sink sink = last;
         for (int at = steps.size() - 1; at >= 0; at--) {
             Step step = steps.get(at);
@@ -67,7 +72,7 @@ public record Context(Memory memory, Runnable checkpoint, IntFunction<BuildSide>
                 case Step.Probe probe ->
                     switch (tables.apply(probe.table())) {
                         case InMemoryTable table -> new HashJoinOperator(probe, table, this, sink);
-                        case SpilledTable table -> new SpilledJoinOperator(probe, table, this, sink);
+                        case SpilledTable table -> new SpilledJoinOperator(probe, table, openInput, this, sink);
                     };
                 case Step.Aggregate aggregate
                 when spill.isEmpty() && isLast && aggregate.phase() == Step.Aggregate.Phase.PARTIAL ->

@@ -14,41 +14,60 @@ import java.util.stream.Stream;
  *
  * <p>A partition of the table that is still too large, as with a hot key or with no key at all, is loaded a piece at a time,
  * and its share of the input is read once for each piece.
+ *
+ * <p>An input that may have no end is joined in ever larger portions, so that a LIMIT can stop it.
  */
 final class SpilledJoinOperator extends Operator {
+    /** The table is read again each time that an open input has grown so many times. */
+    private static final int GROWTH = 4;
+
     private final Step.Probe step;
     private final SpilledTable table;
     private final Context context;
-    private final Partitions input;
     private final Branch output;
+    private Partitions input;
+    private long rowsTaken;
+    private long endOfPortion;
 
-    SpilledJoinOperator(Step.Probe step, SpilledTable table, Context context, Sink next) {
+    SpilledJoinOperator(Step.Probe step, SpilledTable table, boolean openInput, Context context, Sink next) {
         super(next);
         this.step = step;
         this.table = table;
         this.context = context;
         input = new Partitions(step.keys(), 0, context);
         output = new Branch(next);
+        // Which of the table's rows have no match is known only from the whole input.
+        endOfPortion = openInput && !step.tracksTable() ? 1 : Long.MAX_VALUE;
     }
 
     @Override
     public boolean accept(Batch rows) {
         input.add(rows);
-        return true;
+        rowsTaken += rows.rows();
+        if (rowsTaken >= endOfPortion) {
+            joinInput();
+            input = new Partitions(step.keys(), 0, context);
+            endOfPortion = GROWTH * rowsTaken;
+        }
+        return output.wanted();
     }
 
     @Override
     public void finish() {
-        try (input) {
+        joinInput();
+        next.finish();
+    }
+
+    private void joinInput() {
+        try (Partitions portion = input) {
             for (int i = 0; i < Partitions.COUNT && output.wanted(); i++) {
                 SpillRun tableRows = table.partitions().get(i);
-                SpillRun inputRows = input.runs().get(i);
+                SpillRun inputRows = portion.runs().get(i);
                 if (inputRows.rows() > 0 || step.tracksTable()) {
                     new Pair(tableRows, inputRows).join();
                 }
             }
         }
-        next.finish();
     }
 
     private final class Pair {
