@@ -41,3 +41,5 @@ An append now goes on to the end of such a change, if that is within 16 entries 
 A move beside a replaced node did give one, through [the fix of bug 2](02-woken-predecessor.md). The planted `STOPPED_VOTER_COUNTED` now brings the old voting with it, and still tests its own rule:
 it stuck 6 of 700 seeds, and the old voting alone none.
 The stand-in for the half-adding entry was checked later: without it, `HalfAddedStory` fails on all of its 20 seeds, and it ends in the same checks as the seed that it replaces.
+
+**Since then.** The newcomer [now stands itself](k37-no-leader-in-a-change-of-voters.md), and appends are no longer stretched.

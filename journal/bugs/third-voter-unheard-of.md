@@ -24,3 +24,5 @@ Nor did it wait for one while the metadata still listed three members. `GivenUpM
 A third person then tried upkeep on real processes, with a node killed and restarted after most steps: growing from one node to three, replicas from one to two and back, a drain, and a newcomer that was killed in mid-move and forgotten.
 Nothing waited. The wait showed only when the newcomer was killed and one of the two voters was restarted at once. That stopped the metadata as well, and the two overrides brought back all 3,000 documents.
 `GivenUpNewcomerTest` shows the wait and the override on real replicas, and fails if `ManagedReplica` leaves the given-up nodes out.
+
+**Since then.** The pair [no longer waits](k37-no-leader-in-a-change-of-voters.md) if the voter that kept running can rule a third out.

@@ -138,9 +138,10 @@ class TwoHistoriesTest {
 
             cluster.crash(0, 1, 2, 3);
             assertThat(cluster.start(0, 1, 2)
-                            .awaitProblem(0, "accept-metadata-loss")
+                            .awaitProblem(0, "nodes [n3] have stored a state")
                             .status())
                     .isEqualTo(Health.Status.RED);
+            cluster.awaitProblem(0, "accept-metadata-loss");
             assertThat(cluster.node(0).joined()).isNotDone();
 
             cluster.start(3).admin().acceptMetadataLoss().join();

@@ -396,6 +396,9 @@ final class RatisReplica implements RaftReplica, LogView {
             }
             restart(() -> {});
         }
+        if (run.isStarting()) {
+            run.startTimerIfHalfAdded();
+        }
         leaderWatch.check(run);
         takeover.check();
         countLostLead();

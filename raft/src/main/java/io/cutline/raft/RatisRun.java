@@ -17,6 +17,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
+import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -189,6 +190,23 @@ final class RatisRun implements AutoCloseable {
                 && !voters().current().contains(wiring.transport().self());
     }
 
+    /** Ratis lets a half-added voter stand, but starts its timer only once a leader has called, and there may be none. */
+    void startTimerIfHalfAdded() {
+        synchronized (division) {
+            String self = wiring.transport().self();
+            if (isStarting() && voters().halfAdds(self) && voters().mayStand(self)) {
+                RatisInternals.reflect(
+                        () -> RatisInternals.method(division.getClass(), "startAsPeer", RaftPeerRole.class)
+                                .invoke(division, RaftPeerRole.FOLLOWER));
+            }
+        }
+    }
+
+    /** Whether Ratis began with this replica as no full voter, and has no timer for elections yet. */
+    boolean isStarting() {
+        return division.getInfo().getLifeCycleState() == LifeCycle.State.STARTING;
+    }
+
     boolean isLeader() {
         return division.getInfo().isLeader();
     }
@@ -298,8 +316,7 @@ final class RatisRun implements AutoCloseable {
     RequestVoteReplyProto vote(RequestVoteRequestProto request, boolean hearsLeader) throws IOException {
         Voters voters = voters();
         String candidate = request.getServerRequest().getRequestorId().toStringUtf8();
-        boolean overlooked = !voters.current().contains(candidate)
-                || division.getInfo().getLifeCycleState() == LifeCycle.State.STARTING;
+        boolean overlooked = !voters.current().contains(candidate) || isStarting();
         return overlooked && !voters.isOnly(wiring.transport().self())
                 ? PlainVote.cast(division, request, hearsLeader)
                 : server.requestVote(request);

@@ -2,18 +2,12 @@ package io.cutline.raft;
 
 import io.cutline.raft.recovery.Voters;
 import java.util.List;
-import java.util.Optional;
-import java.util.function.LongFunction;
-import java.util.stream.LongStream;
 
 /**
- * While its own log shows it joining or leaving, a follower cannot lead. If that log were the best, nobody else could
+ * While its own log shows it joining or leaving, a follower may be unable to lead. If that log were the best, nobody else could
  * either, so it trails both the leader's disk and an heir, which is a follower that can. For one leader's thread.
  */
 final class ReconfigurationLimit {
-    /** A change lasts a round trip, and so a few entries. This bounds an append. */
-    private static final int LONGEST_CHANGE = 16;
-
     private final String node;
     /** A newcomer's log may end just short of the entry that completes the change, so it trails until an heir has that. */
     private boolean newcomer;
@@ -48,25 +42,5 @@ final class ReconfigurationLimit {
             newcomer = false;
         }
         return 1 + Math.min(heldByAnHeir, syncedByLeader);
-    }
-
-    /**
-     * Where to end an append that is full at {@code cut}. A later leader makes no newcomer trail, since the heir may be dead. But that
-     * newcomer's log may still end inside the change, so it gets the rest of the change all at once. The entry that begins it may end an
-     * append, since it then comes with a {@link Voters#standInFor stand-in}, or is one that the newcomer has.
-     *
-     * @param named the voters that the leader's entry at an index names, if any
-     */
-    long endOfAppend(long cut, long votersIndex, LongFunction<Optional<Voters>> named) {
-        boolean halfAdded = cut <= votersIndex
-                && votersIndex - cut < LONGEST_CHANGE
-                && named.apply(cut - 1).isEmpty()
-                && LongStream.rangeClosed(1, Math.min(cut, LONGEST_CHANGE))
-                        .mapToObj(back -> named.apply(cut - back))
-                        .flatMap(Optional::stream)
-                        .findFirst()
-                        .filter(voters -> voters.halfAdds(node))
-                        .isPresent();
-        return halfAdded ? votersIndex + 1 : cut;
     }
 }

@@ -3,7 +3,6 @@ package io.cutline.raft;
 import io.cutline.raft.recovery.Voters;
 import java.util.Collection;
 import java.util.List;
-import java.util.Optional;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.proto.RaftProtos.RaftPeerProto;
@@ -55,17 +54,6 @@ final class ReplicationLimit {
                         .setConfigurationEntry(RatisRun.configurationOf(voters))
                         .build())
                 .orElse(entry);
-    }
-
-    /** See {@link ReconfigurationLimit#endOfAppend}. */
-    long endOfAppend(long cut) {
-        return trailing.endOfAppend(
-                cut,
-                leader.getRaftConf().getLogEntryIndex(),
-                index -> Optional.ofNullable(
-                                Futures.unchecked(() -> leader.getRaftLog().get(index)))
-                        .filter(LogEntryProto::hasConfigurationEntry)
-                        .map(ReplicationLimit::votersIn));
     }
 
     static Voters votersIn(LogEntryProto entry) {

@@ -171,7 +171,7 @@ final class Replicator extends LogAppenderBase {
         if (next >= getRaftLog().getStartIndex() && (next == 0 || previous.isPresent())) {
             // Entries go only to a follower that is known to be there, and to be at this place.
             boolean ready = isInTouch(wiring.settings().electionTimeout()) && follower.getMatchIndex() >= next - 1;
-            exchange(next, previous, ready && !behind ? readAppend(next, end) : List.of());
+            exchange(next, previous, ready && !behind ? read(next, end) : List.of());
         } else {
             sendSnapshot();
         }
@@ -206,21 +206,12 @@ final class Replicator extends LogAppenderBase {
                 : Optional.ofNullable(getPrevious(index));
     }
 
-    private List<LogEntryProto> readAppend(long from, long end) throws IOException {
-        List<LogEntryProto> entries = read(from, end, RatisProperties.BATCH_BYTES);
-        long cut = from + entries.size();
-        if (cut < end) {
-            entries.addAll(read(cut, Math.min(end, replicationLimit.endOfAppend(cut)), Integer.MAX_VALUE));
-        }
-        return entries;
-    }
-
-    private List<LogEntryProto> read(long from, long end, int fullBytes) throws IOException {
+    private List<LogEntryProto> read(long from, long end) throws IOException {
         List<LogEntryProto> entries = new ArrayList<>();
         try {
             int bytes = 0;
             for (LogEntryProto entry;
-                    bytes < fullBytes
+                    bytes < RatisProperties.BATCH_BYTES
                             && from + entries.size() < end
                             && (entry = getRaftLog().get(from + entries.size())) != null; ) {
                 entries.add(replicationLimit.fitToEndItsLog(entry));

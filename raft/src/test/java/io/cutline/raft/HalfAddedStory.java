@@ -14,7 +14,7 @@ final class HalfAddedStory extends MovingStory {
     /** The last of the second batch. */
     private static final int CHANGE = 5;
 
-    /** Whether the change has gone on for more entries than an append is stretched to, and all three have its start. */
+    /** Whether the change has gone on for many appends, and all three have its start. */
     private final boolean lengthy;
 
     HalfAddedStory(long seed, boolean lengthy) {

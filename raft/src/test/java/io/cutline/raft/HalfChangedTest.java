@@ -4,6 +4,7 @@ import static io.cutline.raft.TestGroup.eventually;
 import static io.cutline.raft.TestGroup.throughout;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutline.raft.recovery.Machine;
 import io.cutline.raft.recovery.Roll;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -15,6 +16,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Faults that strike while a replica's log ends in voters that are not the group's last word. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -131,6 +134,68 @@ class HalfChangedTest {
             throughout().until(() -> group.currentLeader().isEmpty());
 
             group.start("c");
+            group.assertWhole();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "b"})
+    void oneOfTwoVotersRestartsWhileTheirNewcomerIsDead(String restarted) throws IOException {
+        List<String> members = List.of("a", "b");
+        try (TestGroup group = new TestGroup(folder, "a", "b")) {
+            group.leader("a");
+            group.assertWhole();
+            group.stop(restarted);
+            group.open(restarted, members);
+            group.nodes().forEach(node -> node.replica.expectMembers(new Roll(members, THREE)));
+            group.assertWhole();
+        }
+    }
+
+    @Test
+    void aVoterThatHasHeardNoMoreOfACandidateMayHaveMissedALeader() throws IOException {
+        try (TestGroup group = new TestGroup(folder, "a", "b")) {
+            group.leader("b");
+            group.assertWhole();
+            RatisReplica voter = (RatisReplica) group.node("b").replica;
+            eventually().until(() -> voter.report().join().missedNoLeader());
+
+            group.failCalls("a", Calls.APPEND);
+            eventually().until(() -> {
+                voter.transferLeadership("a").exceptionally(_ -> null).join();
+                return ((RatisReplica) group.node("a").replica).last().term()
+                        > voter.last().term();
+            });
+            assertThat(voter.report().join().missedNoLeader()).isFalse();
+        }
+    }
+
+    /** The others' old disks stand for any faults that leave it the best log. */
+    @Test
+    void aNewcomerWhoseLogEndsInsideTheChangeIsElected() throws IOException {
+        List<String> members = List.of("a", "b");
+        try (TestGroup group = new TestGroup(folder, "a", "b")) {
+            backUp(group, "a", "b");
+            group.stop("a", "b");
+            group.moveDisk("a", "c");
+            group.restore("a");
+            group.restore("b");
+            Machine.Position last = ((RatisReplica) group.open("c", members).replica).last();
+            group.stop("c");
+            group.log("c")
+                    .writeConfiguration(LogEntryProto.newBuilder()
+                            .setTerm(last.term())
+                            .setIndex(last.index())
+                            .setConfigurationEntry(RatisRun.configurationOf(THREE).toBuilder()
+                                    .addAllOldPeers(
+                                            RatisRun.configurationOf(members).getPeersList()))
+                            .build());
+
+            for (String name : THREE) {
+                group.open(name, members);
+            }
+            assertThat(isChanging(group, "c")).isTrue();
+            group.nodes().forEach(node -> node.replica.expectMembers(new Roll(members, THREE)));
             group.assertWhole();
         }
     }

@@ -136,7 +136,8 @@ final class ModelRaft implements LogView {
                         new RecoveryGate.LogPosition(last(), true, -1, false),
                         report.nonce(),
                         report.incumbents(),
-                        report.outOfReach())
+                        report.outOfReach(),
+                        report.missedNoLeader())
                 : report;
     }
 
@@ -176,7 +177,7 @@ final class ModelRaft implements LogView {
             lead();
         } else if (node.nanoTime() - standAtNanos >= 0) {
             leader = Optional.empty();
-            if (!configuration().isEligible(node.self())) {
+            if (!configuration().mayStand(node.self())) {
                 return;
             }
             switch (isTrusted() ? new RecoveryGate.Candidacy.Ask() : gate.stand(disk.term + 1)) {
@@ -227,6 +228,9 @@ final class ModelRaft implements LogView {
     }
 
     private Reply onVote(String candidate, Vote vote) {
+        if (bug != Bug.CANDIDATES_NOT_NOTED) {
+            gate.noteCandidate(vote.term());
+        }
         boolean overlooked = (leader.isEmpty() && !configuration().isEligible(node.self()))
                 || !configuration().current().contains(candidate);
         boolean votesPlainly = bug != Bug.VOTES_BY_CONFIGURATION
@@ -367,12 +371,7 @@ final class ModelRaft implements LogView {
     private void replicate(String peer, Progress progress, long end) {
         long term = disk.term;
         int from = progress.next;
-        long full = progress.trailing.endOfAppend(
-                from + BATCH,
-                disk.configured(),
-                index -> Optional.of(disk.log.get((int) index).voters())
-                        .filter(voters -> !voters.current().isEmpty()));
-        int to = Math.clamp(end, from, (int) full);
+        int to = Math.clamp(end, from, from + BATCH);
         List<Entry> entries = IntStream.range(from, to)
                 .mapToObj(index -> entryFor(peer, index))
                 .toList();

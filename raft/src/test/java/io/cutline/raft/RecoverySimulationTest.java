@@ -1,16 +1,12 @@
 package io.cutline.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 
-import io.cutline.raft.recovery.Voters;
 import io.cutline.simulation.Seeds;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiFunction;
-import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -52,23 +48,32 @@ class RecoverySimulationTest {
                 seed -> assertThat(new HalfAddedStory(seed, false).run()).isEmpty());
     }
 
-    /** What is left of bug 33: the newcomer has the best log, and may not stand. */
+    /** The newcomer has the best log, which ends inside the change. */
     @Test
-    void expectedToFailTheSameFaultsInALongChangeLeaveNoLeader() {
-        assertThat(new HalfAddedStory(0, true).run()).get(STRING).contains("did not recover");
+    void soDoTheSameFaultsInALongChange() {
+        Seeds.run(
+                20,
+                200,
+                seed -> assertThat(new HalfAddedStory(seed, true).run()).isEmpty());
     }
 
-    /** Too rare for the usual seeds of the stories above, of which it stuck two in 5,000. */
     @Test
-    void anAppendDoesNotEndInsideTheChangeThatAddsItsReceiver() {
-        List<String> three = List.of("a", "b", "c");
-        Map<Long, Voters> log = Map.of(18L, new Voters(three, List.of("a", "b")), 21L, new Voters(three, List.of()));
-        LongFunction<Optional<Voters>> named = index -> Optional.ofNullable(log.get(index));
-        assertThat(LongStream.rangeClosed(18, 23)
-                        .map(cut -> new ReconfigurationLimit("c", log.get(21L)).endOfAppend(cut, 21, named)))
-                .containsExactly(18L, 19L, 22L, 22L, 22L, 23L);
-        assertThat(new ReconfigurationLimit("a", log.get(21L)).endOfAppend(20, 21, named))
-                .isEqualTo(20);
+    void twoVotersWaitForADeadNewcomerOnlyIfItMayBeAVoter() {
+        Seeds.run(
+                200,
+                1000,
+                seed -> assertThat(new GrowingPairStory(seed, Bug.NONE).run()).isEmpty());
+    }
+
+    @Test
+    void aPairThatWaitsTooLittleIsCaught() {
+        assertCaught(Bug.CANDIDATES_NOT_NOTED, GrowingPairStory::new, violation -> violation.contains("replaced"));
+    }
+
+    @Test
+    void aRemovalThatLosesAVoterEndsByItselfOnceThatIsBack() {
+        Seeds.run(
+                60, 300, seed -> assertThat(new StruckRemovalStory(seed).run()).isEmpty());
     }
 
     @Test

@@ -302,8 +302,12 @@ final class TestGroup implements AutoCloseable {
     }
 
     void restore(String name) throws IOException {
-        wipe(name);
-        Files.move(root.resolve(name + ".old"), root.resolve(name));
+        moveDisk(name + ".old", name);
+    }
+
+    void moveDisk(String from, String to) throws IOException {
+        wipe(to);
+        Files.move(root.resolve(from), root.resolve(to));
     }
 
     LogFolder log(String name) {

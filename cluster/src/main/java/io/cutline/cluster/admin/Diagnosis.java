@@ -45,6 +45,8 @@ final class Diagnosis {
             examine("the metadata", state.metadata(), InitialPlacement.votersAmong(nodes));
         } else {
             fatal.add("the metadata has no leader that this node can reach");
+            noteAwaited("the metadata", List.of(state.metadata()), "accept-metadata-loss");
+            noteVotersIfJustStarted();
         }
         survey.reports().values().stream()
                 .flatMap(report -> report.doubts().stream())
@@ -121,6 +123,10 @@ final class Diagnosis {
                             + "To go on with what is left, run: cutline admin accept-data-loss " + index.name());
         } else {
             examineVoters(index);
+            // A node that is cut off hears from no replica, though all may be well.
+            if (survey.current()) {
+                noteAwaited("index [" + index.name() + "]", index.groups(), "accept-data-loss " + index.name());
+            }
         }
         int wanted = index.settings().replicas() + 1;
         for (GroupInfo group : index.groups()) {
@@ -138,6 +144,35 @@ final class Diagnosis {
                 }
             }
         }
+    }
+
+    private void noteAwaited(String what, List<GroupInfo> groups, String command) {
+        List<String> awaited = groups.stream()
+                .flatMap(group -> survey.awaited(group).stream())
+                .distinct()
+                .sorted()
+                .toList();
+        if (!awaited.isEmpty()) {
+            fatal.add(
+                    ("%s waits for %s, which may have writes that the other replicas lack. Start those nodes, or mend "
+                                    + "the network. Only if they are gone for good, run: cutline admin %s")
+                            .formatted(what, awaited, command));
+        }
+    }
+
+    /** A node that has had no state yet can ask no other, and has opened no replica but the metadata's. */
+    private void noteVotersIfJustStarted() {
+        survey.reports().values().stream()
+                .filter(_ -> state.nodes().isEmpty())
+                .flatMap(report -> report.replicas().values().stream())
+                .flatMap(replica -> replica.running().stream())
+                .map(ReplicaReport.Running::status)
+                .filter(status -> status.role() == RaftReplica.Role.RECOVERING)
+                .findAny()
+                .ifPresent(status -> fatal.add(
+                        ("this node has just started, and waits for the metadata's voters %s. Start every node, or mend "
+                                        + "the network. Only if some are gone for good, run: cutline admin accept-metadata-loss")
+                                .formatted(status.members())));
     }
 
     private void examineVoters(IndexInfo index) {

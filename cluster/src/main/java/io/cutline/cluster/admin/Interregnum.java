@@ -1,9 +1,6 @@
 package io.cutline.cluster.admin;
 
-import io.cutline.net.state.GroupInfo;
-import io.cutline.raft.RaftReplica;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.function.LongSupplier;
 
@@ -38,19 +35,6 @@ final class Interregnum {
                 && survey.state()
                         .groups()
                         .anyMatch(
-                                group -> group.started() && survey.leader(group).isEmpty() && canElect(survey, group));
-    }
-
-    private static boolean canElect(Survey survey, GroupInfo group) {
-        return mostVote(survey, group, group.members()) || mostVote(survey, group, group.target());
-    }
-
-    private static boolean mostVote(Survey survey, GroupInfo group, List<String> nodes) {
-        long voting = nodes.stream()
-                .flatMap(node -> survey.running(group, node).stream())
-                .map(replica -> replica.status().role())
-                .filter(role -> role != RaftReplica.Role.RECOVERING && role != RaftReplica.Role.FAILED)
-                .count();
-        return 2 * voting > nodes.size();
+                                group -> group.started() && survey.leader(group).isEmpty() && survey.canElect(group));
     }
 }

@@ -66,6 +66,31 @@ record Survey(ClusterState state, boolean current, Map<String, ReplicaCalls.Node
                 .toList();
     }
 
+    /** Whether enough replicas are out of doubt for an ordinary election. */
+    boolean canElect(GroupInfo group) {
+        return mostVote(group, group.members()) || mostVote(group, group.target());
+    }
+
+    private boolean mostVote(GroupInfo group, List<String> nodes) {
+        long voting = nodes.stream()
+                .flatMap(node -> running(group, node).stream())
+                .map(replica -> replica.status().role())
+                .filter(role -> role != RaftReplica.Role.RECOVERING && role != RaftReplica.Role.FAILED)
+                .count();
+        return 2 * voting > nodes.size();
+    }
+
+    /** The absent nodes that may be voters of a group which lacks a leader, and a majority for some step of its move. */
+    List<String> awaited(GroupInfo group) {
+        boolean waits = group.started()
+                && leader(group).isEmpty()
+                && !Stream.of(group.members(), group.target(), group.voterHosts())
+                        .allMatch(voters -> mostVote(group, voters));
+        return group.voterHosts().stream()
+                .filter(node -> waits && !reports.containsKey(node) && !(current && state.isUp(node)))
+                .toList();
+    }
+
     /** The hosts on which the group could go on. Learners make up for lost voters, those that have applied most first. */
     List<String> survivors(GroupInfo group) {
         List<String> voters = intact(group, group.voterHosts());

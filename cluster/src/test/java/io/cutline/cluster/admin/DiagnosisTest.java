@@ -55,6 +55,29 @@ class DiagnosisTest {
     }
 
     @Test
+    void aDeadVoterThatRestartedOnesWaitForIsNamed() {
+        holds("n1", 1, HOSTS);
+        holds("n2", 1, HOSTS);
+        nodes.put("n0", nodes.get("n0").asDown());
+        assertThat(problems()).contains("index [orders] waits for [n0]", "cutline admin accept-data-loss orders");
+    }
+
+    @Test
+    void soIsANewcomerThatTheMetadataWaitsFor() {
+        List<String> pair = List.of("n1", "n2");
+        pair.forEach(node -> holds(node, 1, pair));
+        ClusterState state =
+                ClusterState.EMPTY.withNodes(nodes).withVoters(new GroupInfo(GROUP.id(), 0, 0, pair, HOSTS));
+        assertThat(String.join(
+                        "\n", Diagnosis.of(new Survey(state, false, reports)).problems()))
+                .contains("the metadata waits for [n0]", "cutline admin accept-metadata-loss");
+        assertThat(Diagnosis.of(new Survey(ClusterState.EMPTY, false, reports))
+                        .problems()
+                        .toString())
+                .contains("waits for the metadata's voters [n1, n2]", "cutline admin accept-metadata-loss");
+    }
+
+    @Test
     void aRebuildThatFitsOnNoDiskIsNamed() {
         HOSTS.forEach(node -> holds(node, 1, HOSTS));
         report("n3", Map.of(), new DiskRoom(GB, Map.of()));

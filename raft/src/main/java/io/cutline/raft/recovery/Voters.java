@@ -20,13 +20,18 @@ public record Voters(List<String> current, List<String> previous) {
         return isMajority(nodes, current) && (previous.isEmpty() || isMajority(nodes, previous));
     }
 
-    /** Whether Ratis lets this node stand. */
+    /** Whether this node is a voter both before and after any change that is under way. */
     public boolean isEligible(String node) {
         return current.contains(node) && (previous.isEmpty() || previous.contains(node));
     }
 
     public boolean halfAdds(String node) {
         return current.contains(node) && !isEligible(node);
+    }
+
+    /** A newcomer may have the best log. But it never stands against a lone voter, which takes its terms without asking. */
+    public boolean mayStand(String node) {
+        return isEligible(node) || (halfAdds(node) && previous.size() > 1);
     }
 
     public boolean isOnly(String node) {
@@ -40,8 +45,8 @@ public record Voters(List<String> current, List<String> previous) {
 
     /**
      * The voters to send a follower in place of these, which later ones have replaced, if its log must not end in them. As the only
-     * voter it would elect itself, ask nobody, and lead with a fraction of the log. Half added, it could have the best log and
-     * not stand, so it is told what the next entry about voters will tell it.
+     * voter it would elect itself, ask nobody, and lead with a fraction of the log. Half added, it is no heir
+     * and cannot always stand, so it is told what the next entry about voters will tell it.
      */
     public Optional<List<String>> standInFor(String follower, Voters today) {
         if (letsLeadAlone(follower)) {
