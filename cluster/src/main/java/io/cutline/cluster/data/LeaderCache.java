@@ -2,6 +2,7 @@ package io.cutline.cluster.data;
 
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
+import io.cutline.core.rpc.AwakeClock;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.net.health.Peer;
 import io.cutline.net.health.PeerHealth;
@@ -51,6 +52,7 @@ final class LeaderCache {
     private final Relays relays;
     private final Scheduler scheduler;
     private final PeerHealth health;
+    private final AwakeClock awakeClock;
     private final Map<UUID, Leader> known = new HashMap<>();
     private final Map<String, Long> replyNanos = new HashMap<>();
     private final Map<UUID, Map<String, Polls>> polls = new HashMap<>();
@@ -63,6 +65,12 @@ final class LeaderCache {
         this.health = health;
         this.relays = relays;
         this.scheduler = scheduler;
+        awakeClock = new AwakeClock(scheduler);
+    }
+
+    /** The clock by which leaders' times are heard. */
+    AwakeClock awakeClock() {
+        return awakeClock;
     }
 
     Optional<Leader> of(UUID group) {
@@ -90,7 +98,7 @@ final class LeaderCache {
     }
 
     private Optional<LeaderTime.Heard> justHeard(Optional<LeaderTime> said) {
-        return said.map(time -> new LeaderTime.Heard(time, scheduler.nanoTime()));
+        return said.map(time -> new LeaderTime.Heard(time, awakeClock.nanoTime()));
     }
 
     private void heard(UUID group, Leader leader) {

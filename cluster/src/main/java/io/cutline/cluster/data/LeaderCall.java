@@ -4,16 +4,20 @@ import io.cutline.cluster.data.GroupCalls.Reply;
 import io.cutline.cluster.data.LeaderCache.Leader;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.rpc.AwakeClock;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.net.relay.Relays;
 import io.cutline.net.state.Catalog;
 import io.cutline.net.state.GroupInfo;
 import io.cutline.net.state.IndexInfo;
+import io.cutline.net.state.LeaderTime;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -42,6 +46,16 @@ final class LeaderCall {
     /** What all calls from one node share. */
     record Context(Relays relays, Scheduler scheduler, Catalog catalog, LeaderCache leaders) {}
 
+    /** When an attempt expires, and a reading of this node's {@link AwakeClock} by which it has. */
+    private record Expiry(LeaderTime time, long awakeNanos) {
+        /** @param said a leader's latest word. A later leader has applied all that earlier terms ever will */
+        boolean hasCome(long nowNanos, Optional<LeaderTime> said) {
+            return nowNanos - awakeNanos >= 0
+                    || said.filter(its -> its.leadership() >= time.leadership() && !its.isBefore(time))
+                            .isPresent();
+        }
+    }
+
     private final Context context;
     private final IndexInfo index;
     private final GroupInfo group;
@@ -56,6 +70,9 @@ final class LeaderCall {
 
     /** Present once an attempt has gone unanswered, and so may take effect: its {@code afterIndex}. */
     private OptionalLong unansweredAfter = OptionalLong.empty();
+
+    /** Of each such attempt of a write. */
+    private final Set<Expiry> unanswered = new HashSet<>();
 
     private LeaderCall(
             Context context,
@@ -102,7 +119,7 @@ final class LeaderCall {
                 .isPresent()) {
             giveUp(index.describeLoss());
         } else if (timeLeft().isNegative()) {
-            giveUp(lastProblem);
+            giveUpOnceExpired();
         } else if (operation instanceof GroupCalls.Operation.Apply
                 && context.catalog().state().awaitsSecondReplica(index, placement.get())) {
             retry("it has one replica so far, and takes writes when it has two. Drain any node that is gone for good");
@@ -126,7 +143,7 @@ final class LeaderCall {
                             if (failure != null) {
                                 result.completeExceptionally(CutlineException.of(failure));
                             } else if (timeLeft().isNegative()) {
-                                giveUp(lastProblem);
+                                giveUpOnceExpired();
                             } else {
                                 operation = wanted;
                                 sendNow(leader);
@@ -142,13 +159,15 @@ final class LeaderCall {
                 + MOST_DELAY.toNanos()
                 + (operation instanceof GroupCalls.Operation.Apply apply ? apply.bytes() * NANOS_PER_BYTE : 0)
                 + 2 * Math.max(slowestReplyNanos, context.leaders().replyNanos(leader.node()));
+        AwakeClock awake = context.leaders().awakeClock();
+        long endNanos = awake.at(deadlineNanos);
         GroupCalls.Request request = new GroupCalls.Request(
                 group.id(),
                 leader.term(),
                 afterIndex,
                 operation,
-                leader.time().map(time -> time.passedBy(deadlineNanos)),
-                leader.time().map(time -> time.likelyAt(staleNanos)));
+                leader.time().map(time -> time.passedBy(endNanos)),
+                leader.time().map(time -> time.likelyAt(awake.at(staleNanos))));
         CompletableFuture<Reply> call = context.relays().call(leader.node(), GroupCalls.REQUEST, request, timeLeft());
         watch(leader, call);
         Runnable stopWaiting = context.leaders().whenSucceeded(group.id(), leader, () -> call.cancel(false));
@@ -163,6 +182,9 @@ final class LeaderCall {
                         onReply(leader, reply, mayHaveBeenLate);
                     } else {
                         unansweredAfter = OptionalLong.of(afterIndex);
+                        request.expires()
+                                .filter(_ -> operation instanceof GroupCalls.Operation.Apply)
+                                .ifPresent(time -> unanswered.add(new Expiry(time, endNanos)));
                         context.leaders().doubt(group.id(), leader);
                         retry(CutlineException.of(failure).getMessage());
                     }
@@ -214,6 +236,18 @@ final class LeaderCall {
         placement().ifPresent(context.leaders()::poll);
         context.scheduler().schedule(retryPause, this::attempt);
         retryPause = Collections.min(List.of(retryPause.multipliedBy(2), MAX_RETRY_PAUSE));
+    }
+
+    /** A leap of the clock brings the deadline early. If it was a pause, the leader soon says that the time has really passed. */
+    private void giveUpOnceExpired() {
+        Optional<LeaderTime> said =
+                context.leaders().of(group.id()).flatMap(Leader::time).map(LeaderTime.Heard::said);
+        long nowNanos = context.leaders().awakeClock().nanoTime();
+        if (unanswered.stream().allMatch(expiry -> expiry.hasCome(nowNanos, said))) {
+            giveUp(lastProblem);
+        } else {
+            retry(lastProblem);
+        }
     }
 
     private void giveUp(String problem) {

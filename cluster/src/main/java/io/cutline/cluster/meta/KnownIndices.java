@@ -1,5 +1,6 @@
 package io.cutline.cluster.meta;
 
+import io.cutline.core.rpc.AwakeClock;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.net.state.ClusterState;
 import io.cutline.net.state.IndexInfo;
@@ -7,7 +8,9 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentLinkedQueue;
 
 /**
  * Since when this node has known each index, and so whether a request can have meant it. A request that waited in a socket while the
@@ -15,28 +18,22 @@ import java.util.UUID;
  * Thread-safe. See journal/bugs/122-abandoned-delete.md.
  */
 public final class KnownIndices {
-    private static final Duration LOOK_EVERY = Duration.ofMillis(200);
-
-    /** The creation of an index waits for a node that is silent for less. */
-    private static final Duration LEAST_PAUSE = Duration.ofSeconds(1);
-
     private static final Duration TIME_TO_READ = Duration.ofSeconds(3);
 
     private record Known(UUID index, long sinceNanos) {}
 
     private final MetadataClient metadata;
     private final Scheduler scheduler;
+    private final Queue<AwakeClock.Leap> pauses = new ConcurrentLinkedQueue<>();
     private Map<String, Known> byName = new HashMap<>();
-    private long awakeNanos;
-    private Optional<Long> wokenNanos = Optional.empty();
+    private Optional<AwakeClock.Leap> lastPause = Optional.empty();
 
     /** Call it before the client starts, and with that client's scheduler. */
     public KnownIndices(MetadataClient metadata, Scheduler scheduler) {
         this.metadata = metadata;
         this.scheduler = scheduler;
-        awakeNanos = scheduler.nanoTime();
         metadata.listen(this::see);
-        scheduler.repeat(LOOK_EVERY, this::now);
+        metadata.awakeClock().listen(pauses::add);
     }
 
     /** The index of this name, unless it may be newer than a request that was read at that time by the scheduler's clock. */
@@ -49,8 +46,9 @@ public final class KnownIndices {
 
     private synchronized void see(ClusterState state) {
         long now = now();
-        boolean isCatchingUp =
-                wokenNanos.filter(woken -> !metadata.hasCaughtUpWith(woken)).isPresent();
+        boolean isCatchingUp = lastPause
+                .filter(pause -> !metadata.hasCaughtUpWith(pause.toNanos()))
+                .isPresent();
         long sinceNanos = isCatchingUp ? now + TIME_TO_READ.toNanos() : now;
         Map<String, Known> next = new HashMap<>();
         for (IndexInfo index : state.indices().values()) {
@@ -65,13 +63,17 @@ public final class KnownIndices {
     /** Reads the clock, and so finds a pause on whichever thread wakes first. */
     private synchronized long now() {
         long now = scheduler.nanoTime();
-        if (now - awakeNanos > LEAST_PAUSE.toNanos()) {
-            wokenNanos = Optional.of(now);
-            byName.replaceAll((_, known) -> known.sinceNanos() - awakeNanos > 0
-                    ? new Known(known.index(), now + TIME_TO_READ.toNanos())
-                    : known);
+        metadata.awakeClock().look();
+        for (AwakeClock.Leap pause; (pause = pauses.poll()) != null; ) {
+            startAgainAfter(pause);
         }
-        awakeNanos = now;
         return now;
+    }
+
+    private void startAgainAfter(AwakeClock.Leap pause) {
+        lastPause = Optional.of(pause);
+        byName.replaceAll((_, known) -> known.sinceNanos() - pause.fromNanos() > 0
+                ? new Known(known.index(), pause.toNanos() + TIME_TO_READ.toNanos())
+                : known);
     }
 }

@@ -3,6 +3,7 @@ package io.cutline.cluster.meta;
 import io.cutline.cluster.disk.DiskRoom;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.rpc.AwakeClock;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
@@ -68,6 +69,7 @@ public final class MetadataClient implements Catalog {
     private final Lease lease;
     private final Lease writeLease;
     private final LeaderSearch search;
+    private final AwakeClock awakeClock;
     /** By voter. */
     private final Map<String, LeaderTime.Heard> leaderTimes = new ConcurrentHashMap<>();
 
@@ -111,6 +113,7 @@ public final class MetadataClient implements Catalog {
         this.scheduler = scheduler;
         this.otherClocks = otherClocks;
         this.voters = voters;
+        awakeClock = new AwakeClock(scheduler);
         lease = new Lease(
                 scheduler,
                 otherClocks,
@@ -250,8 +253,25 @@ public final class MetadataClient implements Catalog {
      * the command is applied before any that is submitted afterwards, or never. It is not sent once the current {@link Asker} has gone.
      */
     public CompletableFuture<Long> submit(Command command) {
-        return submit(command, () -> true, search.pace().down())
-                .thenApply(version -> version.orElseThrow(() -> noAnswer(CHANGE_PATIENCE)));
+        long expiredNanos = awakeClock.nanoTime() + CHANGE_PATIENCE.toNanos();
+        long deadlineNanos = scheduler.nanoTime() + CHANGE_PATIENCE.toNanos();
+        return submit(command, () -> true, search.pace().down()).thenCompose(version -> {
+            CompletableFuture<Long> outcome = new CompletableFuture<>();
+            Runnable fail = () -> outcome.completeExceptionally(noAnswer(CHANGE_PATIENCE));
+            if (version.isPresent()) {
+                outcome.complete(version.get());
+            } else if (awakeClock.at(deadlineNanos) - expiredNanos < 0) {
+                // A leap of the clock has brought the deadline early, and what was sent before it may yet be taken.
+                awakeClock.onceAt(expiredNanos, fail);
+            } else {
+                fail.run();
+            }
+            return outcome;
+        });
+    }
+
+    AwakeClock awakeClock() {
+        return awakeClock;
     }
 
     /**
@@ -306,7 +326,7 @@ public final class MetadataClient implements Catalog {
 
     private LeaderTime timePassedBy(String leader, long ownNanos) {
         return Optional.ofNullable(leaderTimes.get(leader))
-                .map(heard -> heard.passedBy(ownNanos))
+                .map(heard -> heard.passedBy(awakeClock.at(ownNanos)))
                 .orElse(LeaderTime.UNHEARD);
     }
 
@@ -459,7 +479,7 @@ public final class MetadataClient implements Catalog {
                         answer -> {
                             answer.now()
                                     .ifPresent(said ->
-                                            leaderTimes.put(node, new LeaderTime.Heard(said, scheduler.nanoTime())));
+                                            leaderTimes.put(node, new LeaderTime.Heard(said, awakeClock.nanoTime())));
                             return hear(base, answer.stateUpdate()).thenApply(_ -> answer);
                         },
                         scheduler)

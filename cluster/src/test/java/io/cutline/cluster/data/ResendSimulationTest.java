@@ -46,6 +46,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The real path from a write's node to its leader's shard, over a model log, while leaders change and messages go astray. */
 class ResendSimulationTest {
@@ -113,6 +115,57 @@ class ResendSimulationTest {
 
             assertThat(story.shards.get("n0").get(0).ids()).containsExactly("first", "later");
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aJumpOfItsSendersClockKeepsNoFailedWriteAlive(boolean jumpsFirst) {
+        Story story = new Story(1, false, List.of());
+        story.write(story.documents, List.of("first"));
+        story.sim.run(Duration.ofSeconds(2));
+        SimNode sender = story.sim.node("client").orElseThrow();
+        SimNode leader = story.sim.node("n0").orElseThrow();
+        story.sim.network().slowDown("client", Duration.ofSeconds(31));
+        sender.clock().jump(Duration.ofSeconds(jumpsFirst ? 40 : 0));
+        story.write(story.documents, List.of("doubtful"));
+        var whenAnswered = story.answers
+                .get("doubtful")
+                .thenApply(_ -> List.copyOf(story.shards.get("n0").get(0).ids()));
+        story.sim.run(Duration.ofMillis(100));
+        if (!jumpsFirst) {
+            // Simulated timers ignore a jump. It is the same as a pause in which no time passes for the leader.
+            sender.pause();
+            leader.clock().runAt(0);
+            story.sim.run(Duration.ofSeconds(30));
+            leader.clock().runAt(1);
+            sender.resume();
+        }
+
+        story.sim.run(Duration.ofSeconds(90));
+
+        assertThat(whenAnswered)
+                .isCompletedWithValue(List.copyOf(story.shards.get("n0").get(0).ids()));
+    }
+
+    @Test
+    void aWriteThatAPauseHasOutlastedFailsAsSoonAsItsLeaderTellsTheTime() {
+        Story story = new Story(1, false, List.of());
+        story.write(story.documents, List.of("first"));
+        story.sim.run(Duration.ofSeconds(2));
+        SimNode sender = story.sim.node("client").orElseThrow();
+        story.sim.network().slowDown("client", Duration.ofSeconds(50));
+        story.write(story.documents, List.of("failed"));
+        story.sim.run(Duration.ofMillis(100));
+        sender.pause();
+        story.sim.run(Duration.ofSeconds(30));
+        story.sim.network().heal();
+        sender.resume();
+        story.write(story.documents, List.of("later"));
+        story.sim.run(Duration.ofSeconds(2));
+
+        assertThat(story.answers.get("failed")).isCompletedWithValueMatching(WriteResult.Failed.class::isInstance);
+        story.sim.run(Duration.ofSeconds(60));
+        assertThat(story.shards.get("n0").get(0).ids()).containsExactly("first", "later");
     }
 
     @Test

@@ -27,6 +27,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Changes that reach the metadata's leader when the cluster has moved on. No replica runs here, so no move ends by itself. */
 class LateChangesTest {
@@ -126,9 +128,11 @@ class LateChangesTest {
         assertThat(replica.state().awaitsSecondReplica(index, group())).isTrue();
     }
 
-    @Test
-    void aChangeThatHasFailedIsNotAppliedWhenItArrivesAfterAll() {
+    @ParameterizedTest(name = "after its sender's clock has jumped {0} s")
+    @ValueSource(ints = {0, 60})
+    void aChangeThatHasFailedIsNotAppliedWhenItArrivesAfterAll(int jumpSeconds) {
         sim.network().slowDown("n2", Duration.ofSeconds(50));
+        sim.node("n2").orElseThrow().clock().jump(Duration.ofSeconds(jumpSeconds));
         CompletableFuture<Long> failed = submit("n2", new Command.Drain("n1", true));
         sim.run(MetadataClient.CHANGE_PATIENCE);
         assertThat(failed).isCompletedExceptionally();
@@ -138,6 +142,26 @@ class LateChangesTest {
         sim.run(Duration.ofMinutes(2));
 
         assertThat(replica.state().nodes().get("n1").draining()).isFalse();
+    }
+
+    @Test
+    void aJumpOfTheClockFailsNoChangeThatMayYetBeTaken() {
+        SimNode sender = sim.node("n2").orElseThrow();
+        SimNode leader = sim.node("n0").orElseThrow();
+        sim.network().slowDown("n2", Duration.ofSeconds(35));
+        CompletableFuture<Boolean> whenAnswered = submit("n2", new Command.Drain("n1", true))
+                .handle((_, _) -> replica.state().nodes().get("n1").draining());
+
+        // Simulated timers ignore a jump. It is the same as a pause in which no time passes for the leader.
+        sender.pause();
+        leader.clock().runAt(0);
+        sim.run(Duration.ofSeconds(30));
+        leader.clock().runAt(1);
+        sender.resume();
+        sim.run(Duration.ofMinutes(1));
+
+        assertThat(whenAnswered)
+                .isCompletedWithValue(replica.state().nodes().get("n1").draining());
     }
 
     @Test

@@ -13,7 +13,7 @@ public record LeaderTime(long leadership, long nanos) {
     /** For a sender that has yet to hear a leader's time. No leader takes what expires then. */
     public static final LeaderTime UNHEARD = new LeaderTime(0, 0);
 
-    /** What a leader said, and this node's clock when that had arrived. */
+    /** What a leader said, and this node's {@code AwakeClock} when that had arrived. */
     public record Heard(LeaderTime said, long arrivedNanos) {
         /** The leader's time when this node's clock reads that, or somewhat less, if both clocks run alike. */
         public LeaderTime likelyAt(long ownNanos) {
