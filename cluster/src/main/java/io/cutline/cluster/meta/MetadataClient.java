@@ -16,6 +16,7 @@ import io.cutline.net.state.Deletion;
 import io.cutline.net.state.FormerNames;
 import io.cutline.net.state.GroupInfo;
 import io.cutline.net.state.LeaderTime;
+import io.cutline.net.state.NamedCut;
 import io.cutline.net.state.NodeInfo;
 import io.cutline.net.state.OtherClocks;
 import java.time.Duration;
@@ -64,6 +65,7 @@ public final class MetadataClient implements Catalog {
     private final CompletableFuture<Void> joined = new CompletableFuture<>();
     private final CompletableFuture<String> refused = new CompletableFuture<>();
     private final FormerNames formerNames = new FormerNames();
+    private final CutSightings cutSightings = new CutSightings();
     private final StateKeeper keeper;
     private final OtherClocks otherClocks;
     private final Lease lease;
@@ -268,6 +270,14 @@ public final class MetadataClient implements Catalog {
             }
             return outcome;
         });
+    }
+
+    @Override
+    public Duration listedFor(NamedCut cut) {
+        return Duration.ofNanos(cutSightings
+                .of(cut)
+                .map(since -> scheduler.nanoTime() - since + otherClocks.lostNanosSince(since))
+                .orElse(0L));
     }
 
     AwakeClock awakeClock() {
@@ -537,6 +547,7 @@ public final class MetadataClient implements Catalog {
     private void adopt(MetadataCalls.Stamp stamp, ClusterState next) {
         if (next.version() > state().version()) {
             formerNames.note(state(), next);
+            cutSightings.note(next, polledNanos.orElseGet(scheduler::nanoTime));
             lastRevocation = mayRevoke(state(), next) ? next.version() : lastRevocation;
             versionedState = new VersionedState(stamp, next);
             listeners.forEach(listener -> listener.accept(next));

@@ -7,10 +7,12 @@ import io.cutline.core.access.Rights;
 import io.cutline.core.data.Mapping;
 import io.cutline.net.state.Asker;
 import io.cutline.net.state.ClusterState;
+import io.cutline.net.state.CutChange;
 import io.cutline.net.state.GroupChange;
 import io.cutline.net.state.GroupInfo;
 import io.cutline.net.state.IndexInfo;
 import io.cutline.net.state.IndexSettings;
+import io.cutline.net.state.NamedCut;
 import io.cutline.net.state.NodeInfo;
 import io.cutline.simulation.SimNode;
 import io.cutline.simulation.Simulation;
@@ -162,6 +164,22 @@ class LateChangesTest {
 
         assertThat(whenAnswered)
                 .isCompletedWithValue(replica.state().nodes().get("n1").draining());
+    }
+
+    @Test
+    void aNamedCutIsAtLeastAsOldAsItsEntryOnANodeThatHearsOfItLate() {
+        var covered = new NamedCut.Covered(create(new UUID(0, 2)), List.of());
+        var cut = new NamedCut("then", new UUID(0, 9), NamedCut.Status.MAKING, 0, 0, 0, List.of(covered));
+        sim.network().isolate("n2", NODES);
+        assertThat(submit("n1", new Command.ChangeCuts(new CutChange.Begin(cut))))
+                .isCompleted();
+        sim.run(Duration.ofSeconds(28));
+        sim.network().heal();
+        sim.run(Duration.ofSeconds(10));
+
+        assertThat(clients.values())
+                .allSatisfy(client ->
+                        assertThat(client.listedFor(cut)).isBetween(Duration.ofSeconds(40), Duration.ofSeconds(45)));
     }
 
     @Test

@@ -4,6 +4,7 @@ import io.cutline.cut.Cut;
 import io.cutline.cut.CutLease;
 import io.cutline.net.state.ClusterState;
 import io.cutline.net.state.NamedCut;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -24,6 +25,11 @@ public record NamedLease(Cut cut, long ageMillis) implements CutLease {
         return new NamedLease(
                 new Cut(named.cutId(), numbers, named.metadataVersion(), List.of(), name),
                 Math.max(0, clock.millis() - named.takenMillis()) + 1);
+    }
+
+    /** A wall clock may be behind, or have been set back. */
+    public NamedLease olderThan(Duration seen) {
+        return new NamedLease(cut, Math.max(ageMillis, seen.toMillis() + 1));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.cutline.net.state;
 
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 
@@ -52,6 +53,11 @@ public interface Catalog {
     /** What indices were called in the states before {@link #state}. */
     default FormerNames formerNames() {
         return new FormerNames();
+    }
+
+    /** How long a named cut may have been listed, as far as this node has seen since it started. No wall clock counts in it. */
+    default Duration listedFor(NamedCut cut) {
+        return Duration.ZERO;
     }
 
     /** A state that holds every change acknowledged before this call. Fails with UNAVAILABLE after a few seconds without a leader. */

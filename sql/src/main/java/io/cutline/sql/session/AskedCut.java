@@ -52,7 +52,11 @@ record AskedCut(String text) {
                 ? known
                 : watch.await(host.catalog().syncWhileLeased().copy());
         NamedCut cut = NamedCut.readyAs(text, state).orElseThrow(() -> NamedCut.notFound(text));
-        return NamedLease.on(cut, state, host.clock());
+        return leaseOn(cut, state, host);
+    }
+
+    private static CutLease leaseOn(NamedCut cut, ClusterState state, SqlService.Host host) {
+        return NamedLease.on(cut, state, host.clock()).olderThan(host.catalog().listedFor(cut));
     }
 
     /** An answer from a named cut gives its id too. Several may have one id, each for other indices. */
@@ -66,7 +70,7 @@ record AskedCut(String text) {
                     .max(Comparator.comparing((NamedCut cut) -> indices.stream()
                                     .allMatch(index -> cut.covered(index).isPresent()))
                             .thenComparingInt(cut -> cut.indices().size()))
-                    .map(cut -> NamedLease.on(cut, state, host.clock()))
+                    .map(cut -> leaseOn(cut, state, host))
                     .orElseThrow(() -> gone);
         }
     }

@@ -11,6 +11,7 @@ import io.cutline.net.state.OtherClocks;
 import io.cutline.net.state.SavedView;
 import io.cutline.net.state.SavedViews;
 import io.cutline.net.state.ViewChange;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -171,6 +172,11 @@ final class HeldAliases implements Catalog {
     public CompletableFuture<ClusterState> leased() {
         String name = cutName();
         return current.leased().thenApply(state -> asHeld(state, name));
+    }
+
+    @Override
+    public Duration listedFor(NamedCut cut) {
+        return current.listedFor(cut);
     }
 
     @Override

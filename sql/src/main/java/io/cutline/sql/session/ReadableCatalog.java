@@ -9,9 +9,11 @@ import io.cutline.core.access.Rights;
 import io.cutline.net.state.Catalog;
 import io.cutline.net.state.ClusterState;
 import io.cutline.net.state.IndexInfo;
+import io.cutline.net.state.NamedCut;
 import io.cutline.net.state.OtherClocks;
 import io.cutline.net.state.SavedViews;
 import io.cutline.sql.parse.Token;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +35,11 @@ record ReadableCatalog(Catalog whole, Caller caller) implements Catalog {
     @Override
     public CompletableFuture<ClusterState> sync() {
         return whole.sync().thenApply(this::readable);
+    }
+
+    @Override
+    public Duration listedFor(NamedCut cut) {
+        return whole.listedFor(cut);
     }
 
     @Override

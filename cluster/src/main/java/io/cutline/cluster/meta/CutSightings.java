@@ -1,0 +1,26 @@
+package io.cutline.cluster.meta;
+
+import io.cutline.net.state.ClusterState;
+import io.cutline.net.state.NamedCut;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+
+/** For each named cut, a reading of this node's clock from before it was listed, or else from when the node first saw it. */
+final class CutSightings {
+    private volatile Map<UUID, Long> byPin = Map.of();
+
+    /** Must be told of each state, by one thread, before any reader can see that. */
+    void note(ClusterState state, long unlistedNanos) {
+        Map<UUID, Long> next = new HashMap<>();
+        for (NamedCut cut : state.namedCuts()) {
+            next.put(cut.pin(), byPin.getOrDefault(cut.pin(), unlistedNanos));
+        }
+        byPin = next;
+    }
+
+    Optional<Long> of(NamedCut cut) {
+        return Optional.ofNullable(byPin.get(cut.pin()));
+    }
+}
