@@ -281,6 +281,9 @@ Every wait has an end, and a query keeps its cut while it waits.
 - 225: [Rebuilds waited unexplained, or overfilled a node](225-rebuilds-that-wait.md)
 - 226: [A commit after a failed flush doubled rows, and other leads on lost data](226-leads-on-lost-data.md)
 - 227: [Refusing a new index with thousands of aliases took quadratic time](227-aliases-of-a-new-index.md)
+- 229: [Bug 229: a task whose siblings had no room was never hedged](229-siblings-without-room.md)
+- 231: [After a jump of its sender's clock, a failed write replaced a later one](231-clock-jump-keeps-a-failed-write-alive.md)
+- 232: [An old named cut was said to be 1 ms old](232-named-cut-looks-fresh.md)
 - [Buckets differed from OpenSearch's](buckets-unlike-opensearchs.md)
 - [A snapshot that was listed as failed turned into a success](failed-snapshot-turns-to-success.md)
 - [A named cut that the metadata had forgotten did not protect its index](forgotten-cut-does-not-protect.md)
@@ -299,6 +302,7 @@ Every wait has an end, and a query keeps its cut while it waits.
 - [Some joins tried every pair of rows (K41)](k41-joins-try-every-pair.md)
 - [K49: a node refused bulks after its partition had ended](k49-refused-after-a-partition.md)
 - [K55: a restarted node kept its ports shut for up to 140 s](k55-ports-shut-for-140-s.md)
+- [K56 and bug 228: a query of a lost shard failed late through relays, and never among small nodes](k56-lost-shard-through-relays.md)
 - [K57: health was red for a moment while groups moved](k57-red-in-a-hand-over.md)
 - [A new field kept a statement from its second run (part of K59)](k59-new-field-stops-a-second-run.md)
 - [K60: a bulk within the stated size was refused](k60-large-bulk-is-refused.md)
