@@ -13,4 +13,14 @@ We did not always divide a bulk, since its writes to one shard would then be num
 
 **Cost.** Beside a slow mapping, a bulk's writes to different documents may be applied in another order than they were sent.
 
-**Left.** The new field itself still needs every group. In a bulk that is large enough to go in slices, the later slices wait for the failure, and their writes to that document's shard fail with it.
+## Bulks that go in slices
+
+There the later slices waited for the failure, and their writes to that document's shard failed with it.
+
+**Fix.** Such writes are put off, with the later ones to their documents, and leave a null among the results. Once all else is applied, the body is read a third time for them alone.
+A Bloom filter of fixed size holds their ids, since a set could outgrow the request's memory after part of it was applied. A document that it has by mistake only shares their fate:
+one in a million, up to about 400,000 ids with a heap of 1 GB, and more beyond.
+
+**Tests.** Two cases of `LargeBulkTest`, which timed out before.
+
+**Left.** The new field itself still needs every group. A slice with a write to the lost shard itself still keeps the next one waiting, once for each such shard.

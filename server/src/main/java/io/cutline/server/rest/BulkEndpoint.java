@@ -2,6 +2,7 @@ package io.cutline.server.rest;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
 import io.cutline.cluster.data.Documents;
 import io.cutline.cut.CutService;
 import io.cutline.net.state.Admin;
@@ -17,6 +18,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -25,6 +27,7 @@ import java.util.function.Supplier;
 import java.util.zip.Deflater;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
+import org.apache.lucene.util.IOBooleanSupplier;
 import org.apache.lucene.util.IOConsumer;
 
 /** {@code _bulk}. One that would take much of the memory for requests is applied a slice at a time. */
@@ -35,11 +38,23 @@ public final class BulkEndpoint {
     private static final int BYTES_PER_NAME = 2048;
 
     private final Documents documents;
+    private final BulkWrites.Sender sender;
     private final WriteTargets targets;
     private final CutService cuts;
     private final Counter refusedItems;
 
     public BulkEndpoint(Catalog catalog, Documents documents, Admin admin, CutService cuts, MeterRegistry meters) {
+        this(catalog, documents, documents::write, admin, cuts, meters);
+    }
+
+    BulkEndpoint(
+            Catalog catalog,
+            Documents documents,
+            BulkWrites.Sender sender,
+            Admin admin,
+            CutService cuts,
+            MeterRegistry meters) {
+        this.sender = sender;
         refusedItems = meters.counter("cutline.bulk.items.refused");
         this.targets = new WriteTargets(catalog, documents, admin);
         this.documents = documents;
@@ -86,7 +101,7 @@ public final class BulkEndpoint {
                 BulkParser.parse(request.body(), request.segment("index"), request.memory(), room::count);
         // The items have copies of their documents, and take over the charge.
         request.content().discard();
-        var writes = new BulkWrites(documents, targets, request, room, creatingAmong(items));
+        var writes = new BulkWrites(sender, targets, request, room, creatingAmong(items));
         writes.send(items);
         return new Outcome(writes, json -> {
             for (BulkItem item : items) {
@@ -108,28 +123,57 @@ public final class BulkEndpoint {
                     }
                 });
         BulkWrites writes = survey(request, reading.get());
-        Spool results = request.content().companion(sliceBytes);
-        BulkSlices slices = reading.get();
-        try (Deflater deflater = new Deflater(Deflater.BEST_SPEED)) {
-            var packed = new DeflaterOutputStream(results, deflater);
-            try (JsonGenerator json =
-                    Json.MAPPER.createGenerator(packed).disable(JsonGenerator.Feature.AUTO_CLOSE_TARGET)) {
-                while (sendNext(slices, writes, json)) {
-                    request.client().checkpoint();
+        writes.putOffSlowWrites(sliceBytes / 4);
+        Spool results = request.content().companion(sliceBytes / 2);
+        Spool lateResults = request.content().companion(sliceBytes / 4);
+        try {
+            sendAll(request, reading.get(), writes, () -> true, results);
+            if (writes.stopPuttingOff()) {
+                try (JsonParser earlier = unpacked(results)) {
+                    sendAll(request, reading.get(), writes, () -> nextWasPutOff(earlier), lateResults);
                 }
             }
-            packed.finish();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
         request.content().discard();
         return new Outcome(writes, json -> {
-            try (JsonParser items = Json.MAPPER.createParser(new InflaterInputStream(results.open()))) {
+            try (JsonParser items = unpacked(results);
+                    JsonParser late = unpacked(lateResults)) {
                 while (items.nextToken() != null) {
-                    json.copyCurrentStructure(items);
+                    boolean isLate = items.hasToken(JsonToken.VALUE_NULL);
+                    if (isLate) {
+                        late.nextToken();
+                    }
+                    json.copyCurrentStructure(isLate ? late : items);
                 }
             }
         });
+    }
+
+    private static JsonParser unpacked(Spool results) throws IOException {
+        return Json.MAPPER.createParser(results.size() == 0 ? results.open() : new InflaterInputStream(results.open()));
+    }
+
+    private static boolean nextWasPutOff(JsonParser results) throws IOException {
+        results.nextToken();
+        return results.skipChildren().hasToken(JsonToken.VALUE_NULL);
+    }
+
+    /** @param takesNext is asked once for each item */
+    private static void sendAll(
+            Request request, BulkSlices slices, BulkWrites writes, IOBooleanSupplier takesNext, Spool results)
+            throws IOException {
+        try (Deflater deflater = new Deflater(Deflater.BEST_SPEED)) {
+            var packed = new DeflaterOutputStream(results, deflater);
+            try (JsonGenerator json =
+                    Json.MAPPER.createGenerator(packed).disable(JsonGenerator.Feature.AUTO_CLOSE_TARGET)) {
+                while (sendNext(slices, writes, takesNext, json)) {
+                    request.client().checkpoint();
+                }
+            }
+            packed.finish();
+        }
     }
 
     private BulkWrites survey(Request request, BulkSlices slices) {
@@ -150,16 +194,24 @@ public final class BulkEndpoint {
             request.client().checkpoint();
             items = slices.next(tally);
         }
-        return new BulkWrites(documents, targets, request, room, creating);
+        return new BulkWrites(sender, targets, request, room, creating);
     }
 
-    private static boolean sendNext(BulkSlices slices, BulkWrites writes, JsonGenerator results) throws IOException {
-        List<BulkItem> items = slices.next((_, _) -> {});
+    private static boolean sendNext(
+            BulkSlices slices, BulkWrites writes, IOBooleanSupplier takesNext, JsonGenerator results)
+            throws IOException {
+        List<BulkItem> slice = slices.next((_, _) -> {});
+        List<BulkItem> items = new ArrayList<>();
+        for (BulkItem item : slice) {
+            if (takesNext.get()) {
+                items.add(item);
+            }
+        }
         writes.send(items);
         for (BulkItem item : items) {
             writes.writeItem(results, item);
         }
-        return !items.isEmpty();
+        return !slice.isEmpty();
     }
 
     private static Set<String> creatingAmong(List<BulkItem> items) {
@@ -175,9 +227,7 @@ public final class BulkEndpoint {
     /** Most bulks of a flood are refused, and parsing them would take much of the cores from those that are not. */
     private void refuseUnparsed(Request request) {
         BulkRoom room = new BulkRoom(documents);
-        // A larger body is partly on disk, and must not be read into one array.
-        boolean isInMemory = request.content().size() <= request.memory().partBytes();
-        if (isInMemory && BulkParser.skim(request.body(), request.segment("index"), room::count)) {
+        if (BulkSkimmer.skim(request.content(), request.segment("index"), room::count)) {
             room.ask();
         }
     }

@@ -30,11 +30,6 @@ final class BulkParser {
     /** Roughly what the objects for an item and its result weigh. */
     static final int ITEM_OVERHEAD_BYTES = 256;
 
-    /** A shorter body is parsed about as soon as it is skimmed. */
-    private static final int LEAST_SKIMMED_BYTES = 16 << 10;
-
-    private static final int MOST_SHAPES = 16;
-
     /** Far more than any id or index's name. Reading a longer value would take many times its size. */
     private static final StreamReadConstraints SHORT_VALUES =
             StreamReadConstraints.builder().maxStringLength(64 << 10).build();
@@ -76,49 +71,6 @@ final class BulkParser {
         if (items.isEmpty()) {
             throw ErrorCode.BAD_REQUEST.error("the bulk request holds no actions");
         }
-    }
-
-    /**
-     * Tells the tally what {@link #parse} would, but parses only the action lines whose {@link ActionShape} differs from the one
-     * before, and keeps nothing. An item that is wrong in its id or its source may be told too.
-     *
-     * @return false if that would save little, and then the tally is not whole
-     */
-    static boolean skim(byte[] body, String defaultIndex, ObjIntConsumer<String> tally) {
-        return body.length >= LEAST_SKIMMED_BYTES && new BulkParser(body, defaultIndex).skim(tally);
-    }
-
-    private boolean skim(ObjIntConsumer<String> tally) {
-        boolean more = nextLine();
-        for (int shapes = 0; more && shapes < MOST_SHAPES; shapes++) {
-            if (lineIsBlank()) {
-                more = nextLine();
-                continue;
-            }
-            int start = lineStart;
-            int end = lineEnd;
-            if (end - start > ActionShape.MOST_BYTES || !(item() instanceof BulkItem.Valid first)) {
-                return false;
-            }
-            tally.accept(first.index(), lineEnd - start);
-            more = skimAlike(new ActionShape(body, start, end), first, tally);
-        }
-        return !more;
-    }
-
-    /** Says whether a line of another shape follows. */
-    private boolean skimAlike(ActionShape shape, BulkItem.Valid first, ObjIntConsumer<String> tally) {
-        while (nextLine()) {
-            int start = lineStart;
-            if (!shape.fits(body, start, lineEnd)) {
-                return true;
-            }
-            if (first.action() != Action.DELETE) {
-                nextLine();
-            }
-            tally.accept(first.index(), lineEnd - start);
-        }
-        return false;
     }
 
     private BulkItem item() {

@@ -1,6 +1,9 @@
 package io.cutline.server.rest;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.google.common.base.Suppliers;
+import com.google.common.hash.BloomFilter;
+import com.google.common.hash.Funnels;
 import io.cutline.cluster.data.Documents;
 import io.cutline.core.CutlineException;
 import io.cutline.core.access.Right;
@@ -25,27 +28,50 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Future;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** Sends one bulk's items, all at once or a slice at a time. Each index gets a slice's writes in one call, and the calls run side by side. */
 final class BulkWrites {
-    private final Documents documents;
+    /** As {@link Documents#write(IndexInfo, List, double)}. */
+    interface Sender {
+        CompletableFuture<List<WriteResult>> write(IndexInfo index, List<Write> writes, double share);
+    }
+
+    private final Sender documents;
     private final WriteTargets targets;
     private final Request request;
     private final BulkRoom room;
     private final Predicate<String> mayCreate;
     private final Map<String, Part> parts = new HashMap<>();
     private final Map<UUID, Part> byIndex = new LinkedHashMap<>();
+
+    /** Present while writes that wait for a new field are put off. */
+    private Optional<Supplier<BloomFilter<CharSequence>>> putOff = Optional.empty();
+
     private boolean begun;
     private boolean errors;
     private long refused;
 
     /** @param room has counted all the bulk's items */
-    BulkWrites(Documents documents, WriteTargets targets, Request request, BulkRoom room, Set<String> creating) {
+    BulkWrites(Sender documents, WriteTargets targets, Request request, BulkRoom room, Set<String> creating) {
         this.documents = documents;
         this.targets = targets;
         this.request = request;
         this.room = room;
         mayCreate = WriteTargets.creationsOf(creating);
+    }
+
+    /** From now on, {@link #writeItem} gives null for a write that would keep later slices waiting for its new field. */
+    void putOffSlowWrites(long memoryBytes) {
+        int bytesEach = 4;
+        putOff = Optional.of(Suppliers.memoize(
+                () -> BloomFilter.create(Funnels.unencodedCharsFunnel(), memoryBytes / bytesEach, 1e-6)));
+    }
+
+    /** Says whether any may have been. Only those are to be sent from now on. */
+    boolean stopPuttingOff() {
+        putOff = Optional.empty();
+        return byIndex.values().stream().anyMatch(part -> part.hasPutOff);
     }
 
     /** Returns once each has its result. */
@@ -97,6 +123,12 @@ final class BulkWrites {
 
     /** For each of the items that were sent last, in their order. */
     void writeItem(JsonGenerator json, BulkItem item) throws IOException {
+        if (putOff.isPresent()
+                && item instanceof BulkItem.Valid valid
+                && parts.get(valid.index()).skipPutOff()) {
+            json.writeNull();
+            return;
+        }
         json.writeStartObject();
         json.writeObjectFieldStart(item.action().label());
         switch (item) {
@@ -137,6 +169,7 @@ final class BulkWrites {
         /** Why there is no index, or null. */
         private RuntimeException unresolved;
 
+        private boolean hasPutOff;
         private Queue<WriteResult> unreported = new ArrayDeque<>(0);
 
         /** By shard. A write that its client will send again must not be passed by those of later slices. */
@@ -151,6 +184,9 @@ final class BulkWrites {
                 if (request.caller().may(Right.WRITE, name)) {
                     room.require(name);
                 }
+                if (hasPutOff && putOff.isEmpty()) {
+                    index = Optional.of(mapped.join());
+                }
                 IndexInfo resolved = index.orElseThrow(() -> unresolved);
                 List<Write> sent = stopped.isEmpty()
                         ? writes
@@ -158,9 +194,16 @@ final class BulkWrites {
                                 .filter(write -> !stopped.containsKey(shardOf(write)))
                                 .toList();
                 double share = room.shareOf(name);
+                var pending = new PendingWrites(resolved, sent, (to, some) -> documents.write(to, some, share));
+                if (hasPutOff && putOff.isPresent()) {
+                    targets.coverSearchForFields(request, sent);
+                    results = pending.sendWhatNeedNotWait(putOff.get().get());
+                    return;
+                }
                 mapped = targets.withNewFields(request, resolved, sent);
-                results = new PendingWrites(resolved, sent, (to, some) -> documents.write(to, some, share))
-                        .sendOnce(mapped, PendingWrites.PATIENCE);
+                results = putOff.isPresent()
+                        ? pending.sendOrPutOff(mapped, PendingWrites.PATIENCE, putOff.get())
+                        : pending.sendOnce(mapped, PendingWrites.PATIENCE);
             } catch (CutlineException | CompletionException e) {
                 results = CompletableFuture.completedFuture(PendingWrites.failed(writes.size(), e));
             }
@@ -177,6 +220,10 @@ final class BulkWrites {
                 WriteResult result = earlier.isEmpty() ? null : earlier.get(shardOf(write));
                 result = result == null ? answers.next() : result;
                 unreported.add(result);
+                if (PendingWrites.PUT_OFF.equals(result)) {
+                    hasPutOff = true;
+                    continue;
+                }
                 errors |= result instanceof WriteResult.Failed;
                 if (result instanceof WriteResult.Failed failure && WriteJson.status(failure) >= 429) {
                     refused++;
@@ -189,6 +236,10 @@ final class BulkWrites {
 
         private int shardOf(Write write) {
             return index.orElseThrow().shardOf(write.id());
+        }
+
+        boolean skipPutOff() {
+            return PendingWrites.PUT_OFF.equals(unreported.peek()) && unreported.poll() != null;
         }
 
         WriteResult nextResult() {

@@ -1,6 +1,8 @@
 package io.cutline.server.rest;
 
+import com.google.common.hash.BloomFilter;
 import io.cutline.core.CutlineException;
+import io.cutline.core.ErrorCode;
 import io.cutline.net.state.IndexInfo;
 import io.cutline.shard.Write;
 import io.cutline.shard.WriteResult;
@@ -17,7 +19,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * A bulk's writes to one index, while their new fields are mapped. That needs every group, and no write may wait for another shard's.
@@ -33,35 +38,62 @@ record PendingWrites(
     /** Nearly every bulk then stays in one piece. */
     static final Duration PATIENCE = Duration.ofSeconds(1);
 
+    /** In place of the result of a write that has not been sent, and is to be given again. */
+    static final WriteResult PUT_OFF = new WriteResult.Failed(ErrorCode.UNAVAILABLE, "it waits for a new field");
+
     /** Gives a result for each write, in order, and never fails. */
     CompletableFuture<List<WriteResult>> sendOnce(CompletableFuture<IndexInfo> mapped, Duration patience) {
+        Set<String> heldIds = new HashSet<>();
+        return sendOnce(mapped, patience, () -> sendApart(heldIds::contains, heldIds::add, held -> send(mapped, held)));
+    }
+
+    /** The same, for a slice that must not hold up the next. */
+    CompletableFuture<List<WriteResult>> sendOrPutOff(
+            CompletableFuture<IndexInfo> mapped, Duration patience, Supplier<BloomFilter<CharSequence>> putOff) {
+        return sendOnce(mapped, patience, () -> sendWhatNeedNotWait(putOff.get()));
+    }
+
+    /** @param putOff the documents that wait, to which this adds. One that it has by mistake only waits too */
+    CompletableFuture<List<WriteResult>> sendWhatNeedNotWait(BloomFilter<CharSequence> putOff) {
+        String index = known.uuid().toString();
+        return sendApart(
+                id -> putOff.mightContain(index + id),
+                id -> putOff.put(index + id),
+                held -> CompletableFuture.completedFuture(Collections.nCopies(held.size(), PUT_OFF)));
+    }
+
+    private CompletableFuture<List<WriteResult>> sendOnce(
+            CompletableFuture<IndexInfo> mapped,
+            Duration patience,
+            Supplier<CompletableFuture<List<WriteResult>>> apart) {
         if (mapped.state() == Future.State.SUCCESS) {
             return send(mapped, writes);
         }
         return mapped.handle((_, failure) -> failure == null)
                 .completeOnTimeout(false, patience.toMillis(), TimeUnit.MILLISECONDS)
-                .thenComposeAsync(
-                        isMapped -> isMapped ? send(mapped, writes) : sendApart(mapped), Thread::startVirtualThread)
+                .thenComposeAsync(isMapped -> isMapped ? send(mapped, writes) : apart.get(), Thread::startVirtualThread)
                 .exceptionally(thrown -> failed(writes.size(), thrown));
     }
 
-    private CompletableFuture<List<WriteResult>> sendApart(CompletableFuture<IndexInfo> mapped) {
+    private CompletableFuture<List<WriteResult>> sendApart(
+            Predicate<String> isHeldId,
+            Consumer<String> holdId,
+            Function<List<Write>, CompletableFuture<List<WriteResult>>> later) {
         Predicate<Write> bringsField = NewFields.bringsAny(known.mapping());
-        Set<String> heldIds = new HashSet<>();
         BitSet isHeld = new BitSet();
         List<Write> ahead = new ArrayList<>();
         List<Write> held = new ArrayList<>();
         for (int i = 0; i < writes.size(); i++) {
             Write write = writes.get(i);
-            if (heldIds.contains(write.id()) || bringsField.test(write)) {
-                heldIds.add(write.id());
+            if (isHeldId.test(write.id()) || bringsField.test(write)) {
+                holdId.accept(write.id());
                 isHeld.set(i);
             }
             (isHeld.get(i) ? held : ahead).add(write);
         }
         return send(CompletableFuture.completedFuture(known), ahead)
                 .thenCompose(first ->
-                        send(mapped, held).thenApply(rest -> merged(isHeld, first.iterator(), rest.iterator())));
+                        later.apply(held).thenApply(rest -> merged(isHeld, first.iterator(), rest.iterator())));
     }
 
     private List<WriteResult> merged(BitSet isHeld, Iterator<WriteResult> ahead, Iterator<WriteResult> held) {

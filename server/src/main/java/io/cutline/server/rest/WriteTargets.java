@@ -124,12 +124,7 @@ record WriteTargets(Catalog catalog, Documents documents, Admin admin) {
         if (!index.mapping().dynamic().containsValue(Mapping.Dynamic.TRUE)) {
             return CompletableFuture.completedFuture(index);
         }
-        long widest = writes.stream()
-                .flatMap(write -> write.sources().stream())
-                .mapToLong(source -> source.length)
-                .max()
-                .orElse(0);
-        request.memory().coverWork(WORKING_BYTES_PER_BYTE * widest);
+        coverSearchForFields(request, writes);
         List<Mapping.Field> found = NewFields.of(index.mapping(), writes);
         if (found.isEmpty()) {
             return CompletableFuture.completedFuture(index);
@@ -140,6 +135,15 @@ record WriteTargets(Catalog catalog, Documents documents, Admin admin) {
                     return offered.get();
                 })
                 .thenApply(wider -> audited(request, wider, offered.get()));
+    }
+
+    void coverSearchForFields(Request request, List<Write> writes) {
+        long widest = writes.stream()
+                .flatMap(write -> write.sources().stream())
+                .mapToLong(source -> source.length)
+                .max()
+                .orElse(0);
+        request.memory().coverWork(WORKING_BYTES_PER_BYTE * widest);
     }
 
     private static IndexInfo audited(Request request, IndexInfo wider, List<Mapping.Field> found) {

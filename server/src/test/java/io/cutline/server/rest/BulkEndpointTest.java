@@ -97,14 +97,24 @@ class BulkEndpointTest {
                 .hasMessageContaining("faster");
     }
 
-    /** Each item that is parsed is charged for. With the smaller budget, the bulk would be applied in slices. */
+    /** Each item that is parsed is charged for. With the smaller budgets the bulk would be applied in slices, and with the least it is too large for memory. */
     @ParameterizedTest
-    @ValueSource(ints = {1 << 20, 64 << 20})
+    @ValueSource(ints = {64 << 10, 1 << 20, 64 << 20})
     void aBulkIsRefusedWithoutBeingParsed(int budgetBytes) {
         budget = new Budget(budgetBytes);
         String body = numbered("{\"index\": {\"_index\": \"flooded\", \"_id\": \"%d\"}}\n{\"k\":1}\n", 500)
                 + numbered("{\"delete\":{\"_id\":\"d%d\",\"_index\":\"flooded\"}}\r\n", 500);
         assertThatThrownBy(() -> statuses(items("calm", 1) + "\n" + body)).hasMessageContaining("faster");
+        assertThat(budget.usedBytes()).isZero();
+    }
+
+    @Test
+    void soIsOneWhoseActionsAlternateOrWhoseDocumentsAreLong() {
+        String body = numbered(
+                "{\"update\":{\"_index\":\"flooded\",\"_id\":\"%1$d\"}}\n{\"doc\":{\"k\":\"" + "x".repeat(20_000)
+                        + "\"}}\n{\"delete\":{\"_index\":\"flooded\",\"_id\":\"%1$d\"}}\n",
+                50);
+        assertThatThrownBy(() -> statuses(body)).hasMessageContaining("faster");
         assertThat(budget.usedBytes()).isZero();
     }
 

@@ -2,10 +2,19 @@ package io.cutline.server.rest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.reflect.Reflection;
 import io.cutline.cluster.data.Documents;
+import io.cutline.core.ErrorCode;
+import io.cutline.core.data.FieldType;
+import io.cutline.core.data.Mapping;
 import io.cutline.net.health.PeerHealth;
+import io.cutline.net.state.Admin;
 import io.cutline.net.state.Catalog;
 import io.cutline.net.state.ClusterState;
+import io.cutline.net.state.GroupInfo;
+import io.cutline.net.state.IndexInfo;
+import io.cutline.net.state.IndexSettings;
 import io.cutline.server.http.Authenticator;
 import io.cutline.server.http.HttpProtocol;
 import io.cutline.server.http.Json;
@@ -13,6 +22,9 @@ import io.cutline.server.http.Router;
 import io.cutline.server.net.Budget;
 import io.cutline.server.net.Ports;
 import io.cutline.server.security.AuditLog;
+import io.cutline.shard.Version;
+import io.cutline.shard.Write;
+import io.cutline.shard.WriteResult;
 import io.cutline.simulation.SimNode;
 import io.cutline.simulation.Simulation;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -25,9 +37,14 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -35,7 +52,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Bulks of three times the memory for requests. There is no index, so each item is answered with 404. */
+/** Bulks of three times the memory for requests. Unless a test makes the index, each item is answered with 404. */
 class LargeBulkTest {
     private static final List<String> IDS =
             IntStream.range(0, 90_000).mapToObj(Integer::toString).toList();
@@ -48,6 +65,10 @@ class LargeBulkTest {
 
     private final Ports ports = new Ports();
     private final AtomicInteger lookUps = new AtomicInteger();
+    private final CompletableFuture<IndexInfo> mapped = new CompletableFuture<>();
+    private final AtomicLong seqNos = new AtomicLong();
+    private volatile ClusterState known = ClusterState.EMPTY;
+    private volatile Runnable atTheLastWrite;
     private int port;
 
     @BeforeEach
@@ -56,7 +77,7 @@ class LargeBulkTest {
         Catalog catalog = new Catalog() {
             @Override
             public ClusterState state() {
-                return ClusterState.EMPTY;
+                return known;
             }
 
             @Override
@@ -67,12 +88,29 @@ class LargeBulkTest {
         };
         var meters = new SimpleMeterRegistry();
         Router router = new Router();
-        new BulkEndpoint(catalog, new Documents(door, door, new PeerHealth(door, door), catalog), null, null, meters)
+        Documents documents = new Documents(door, door, new PeerHealth(door, door), catalog);
+        new BulkEndpoint(
+                        catalog,
+                        documents,
+                        this::save,
+                        Reflection.newProxy(Admin.class, (_, _, _) -> mapped),
+                        null,
+                        meters)
                 .addTo(router, folder.resolve("spill"));
         port = ports.listen(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 new HttpProtocol(router, new Budget(1 << 20), meters, new Authenticator.Open(), AuditLog.OFF),
                 Thread.ofVirtual().factory());
+    }
+
+    private CompletableFuture<List<WriteResult>> save(IndexInfo index, List<Write> writes, double share) {
+        if (writes.stream().anyMatch(write -> write.id().equals("last"))) {
+            atTheLastWrite.run();
+        }
+        return CompletableFuture.completedFuture(writes.stream()
+                .<WriteResult>map(_ -> new WriteResult.Applied(
+                        WriteResult.Effect.CREATED, new Version(seqNos.getAndIncrement(), 1, 1)))
+                .toList());
     }
 
     @AfterEach
@@ -85,6 +123,7 @@ class LargeBulkTest {
                 HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
             return client.send(
                     HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + "/t/_bulk"))
+                            .timeout(Duration.ofSeconds(60))
                             .POST(HttpRequest.BodyPublishers.ofString(body))
                             .build(),
                     HttpResponse.BodyHandlers.ofString());
@@ -99,6 +138,49 @@ class LargeBulkTest {
         assertThat(json.get("errors").asBoolean()).isTrue();
         assertThat(json.findValuesAsText("_id")).isEqualTo(IDS);
         assertThat(lookUps).hasValue(1);
+    }
+
+    @Test
+    void aFieldThatCannotBeMappedHoldsUpAndFailsNoOtherDocumentOfALaterSlice()
+            throws IOException, InterruptedException {
+        atTheLastWrite = () -> mapped.completeExceptionally(ErrorCode.UNAVAILABLE.error("a group has no leader"));
+        assertThat(writeTwiceToADocumentWithANewField())
+                .map(item -> item.get("status").asInt())
+                .containsExactly(503, 503);
+    }
+
+    @Test
+    void writesThatWaitedForTheirFieldAreAppliedOnceAndInOrder() throws IOException, InterruptedException {
+        atTheLastWrite = () -> mapped.complete(known.requireIndex("t"));
+        assertThat(writeTwiceToADocumentWithANewField())
+                .map(item -> item.get("_seq_no").asInt())
+                .containsExactly(IDS.size() + 1, IDS.size() + 2);
+    }
+
+    /** Gives the results of those two writes. All others must be saved. */
+    private List<JsonNode> writeTwiceToADocumentWithANewField() throws IOException, InterruptedException {
+        var mapping = new Mapping(
+                List.of(new Mapping.Field("k", FieldType.LONG, Map.of())), Map.of("", Mapping.Dynamic.TRUE), "", 0, 0);
+        known = known.withIndex(new IndexInfo(
+                "t",
+                new UUID(0, 0),
+                0,
+                true,
+                new IndexSettings(1, 0, 1),
+                mapping,
+                List.of(new GroupInfo(new UUID(1, 0), 0, 1, List.of("a"), List.of("a")))));
+        String item = "{\"index\":{\"_id\":\"%s\"}}\n{\"%s\":1}\n";
+        String body = item.formatted("a", "new") + BODY + item.formatted("a", "k") + item.formatted("last", "k");
+        List<JsonNode> items =
+                new ArrayList<>(Json.MAPPER.readTree(post(body).body()).findValues("index"));
+        List<JsonNode> both = List.of(items.removeFirst(), items.remove(IDS.size()));
+        assertThat(items)
+                .hasSize(IDS.size() + 1)
+                .allMatch(saved -> saved.get("status").asInt() == 201);
+        assertThat(items.subList(0, IDS.size()))
+                .map(saved -> saved.get("_id").asText())
+                .isEqualTo(IDS);
+        return both;
     }
 
     @Test
