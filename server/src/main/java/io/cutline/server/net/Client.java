@@ -221,7 +221,7 @@ public final class Client {
 
     /** Throws OVERLOADED if the request at hand has waited too long for a thread, and a crowd waits behind it. */
     public void requireTimely() {
-        if (lobby.isOverdue(waited)) {
+        if (lobby.sheds(waited)) {
             throw ErrorCode.OVERLOADED.error(
                     "requests arrive faster than this node can begin them; nothing was applied, try again shortly");
         }

@@ -2,9 +2,12 @@ package io.cutline.server.net;
 
 import java.time.Duration;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
@@ -13,6 +16,9 @@ import java.util.function.LongSupplier;
  *
  * <p>A thread is started for each. But a client that gets no answer opens more connections, and a busy node starts threads far more
  * slowly than that. So a thread that is free takes whoever has waited longest, and those who have had to wait share their threads.
+ *
+ * <p>While writes queue here for want of CPU, hardly any more are started. They would only move the queue from here, where it is in
+ * order and can be refused, into the system's scheduler, where it starves the few threads that save the writes.
  */
 final class Lobby {
     private static final Duration PROMPT = Duration.ofMillis(100);
@@ -23,27 +29,62 @@ final class Lobby {
     /** More than a large pool opens at once, or than a pause of the node finds here. */
     static final int CROWD = 256;
 
+    /** A thread starts far sooner where a core is idle. */
+    private static final Duration SLOW_START = Duration.ofMillis(1);
+
     private record Guest(Consumer<Duration> work, long sinceNanos) {}
 
     private final Queue<Guest> guests = new LinkedBlockingQueue<>();
     private final Executor starters;
     private final ThreadFactory threads;
     private final LongSupplier nanoTime;
+    private final AtomicBoolean looksAgain = new AtomicBoolean();
+    private volatile long writesQueueUntilNanos;
+    private volatile long nextStartNanos;
 
     Lobby(Executor starters, ThreadFactory threads, LongSupplier nanoTime) {
         this.starters = starters;
         this.threads = threads;
         this.nanoTime = nanoTime;
+        writesQueueUntilNanos = nanoTime.getAsLong();
+        nextStartNanos = writesQueueUntilNanos;
     }
 
     /** Never blocks. The work may keep its thread for as long as it likes, and is told how long it waited for it. */
     void enter(Consumer<Duration> work) {
         guests.add(new Guest(work, nanoTime.getAsLong()));
-        starters.execute(() -> {
-            if (!guests.isEmpty()) {
-                threads.newThread(this::serveGuests).start();
+        starters.execute(this::startIfDue);
+    }
+
+    private boolean startIfDue() {
+        Guest first = guests.peek();
+        if (first == null) {
+            return false;
+        }
+        long now = nanoTime.getAsLong();
+        // Refusing writes keeps the wait shorter than this, unless the threads are all taken by something else.
+        boolean moves = now - first.sinceNanos() < 2 * PATIENCE.toNanos();
+        if (now - writesQueueUntilNanos < 0 && now - nextStartNanos < 0 && moves) {
+            if (!looksAgain.getAndSet(true)) {
+                CompletableFuture.delayedExecutor(PROMPT.toNanos(), TimeUnit.NANOSECONDS, starters)
+                        .execute(this::lookAgain);
             }
-        });
+            return false;
+        }
+        threads.newThread(this::serveGuests).start();
+        long startedNanos = nanoTime.getAsLong();
+        if (startedNanos - now > SLOW_START.toNanos()) {
+            nextStartNanos = startedNanos + PROMPT.toNanos();
+        }
+        return true;
+    }
+
+    private void lookAgain() {
+        looksAgain.set(false);
+        int lacking = guests.size();
+        while (lacking > 0 && startIfDue()) {
+            lacking--;
+        }
     }
 
     private void serveGuests() {
@@ -57,7 +98,11 @@ final class Lobby {
         return waited.compareTo(PROMPT) > 0 && !guests.isEmpty();
     }
 
-    boolean isOverdue(Duration waited) {
+    /** Whether a write that has waited so long is refused. */
+    boolean sheds(Duration waited) {
+        if (waited.compareTo(PROMPT) > 0 && guests.size() >= CROWD / 8) {
+            writesQueueUntilNanos = nanoTime.getAsLong() + PATIENCE.toNanos();
+        }
         return waited.compareTo(PATIENCE) > 0 && guests.size() >= CROWD;
     }
 }

@@ -110,6 +110,49 @@ class LobbyTest {
     }
 
     @Test
+    void whileWritesQueueOnAStarvedNodeFewThreadsAreStartedUnlessTheQueueStops() {
+        AtomicInteger starts = new AtomicInteger();
+        Lobby lobby = lobbyWhereAStartTakes(Duration.ofMillis(5), starts);
+        enterCrowd(lobby);
+        assertThat(starts).as("for requests that are no writes").hasValue(Lobby.CROWD);
+
+        assertThat(lobby.sheds(Duration.ofMillis(200))).isFalse();
+        enterCrowd(lobby);
+        assertThat(starts).hasValue(Lobby.CROWD);
+
+        nanos.addAndGet(Duration.ofMillis(900).toNanos());
+        await().atMost(PATIENCE).until(() -> starts.get() >= 2 * Lobby.CROWD);
+    }
+
+    @Test
+    void whereCoresAreIdleEveryWriteGetsAThread() {
+        AtomicInteger starts = new AtomicInteger();
+        Lobby lobby = lobbyWhereAStartTakes(Duration.ofNanos(100_000), starts);
+        enterCrowd(lobby);
+        assertThat(lobby.sheds(Duration.ofMillis(200))).isFalse();
+        enterCrowd(lobby);
+        assertThat(starts).hasValue(2 * Lobby.CROWD);
+    }
+
+    /** Its threads serve nobody. */
+    private Lobby lobbyWhereAStartTakes(Duration time, AtomicInteger starts) {
+        return new Lobby(
+                Runnable::run,
+                _ -> {
+                    starts.incrementAndGet();
+                    nanos.addAndGet(time.toNanos());
+                    return Thread.ofVirtual().unstarted(() -> {});
+                },
+                nanos::get);
+    }
+
+    private static void enterCrowd(Lobby lobby) {
+        for (int i = 0; i < Lobby.CROWD; i++) {
+            lobby.enter(_ -> {});
+        }
+    }
+
+    @Test
     void drainingEndsConnectionsThatHaveNoThread() throws IOException {
         List<Socket> waiting = connect(2, "/read");
         startThreadAfter(Duration.ofSeconds(1));
