@@ -17,5 +17,11 @@ A bulk that fits drops its body once the items have their copies.
 
 **Cost.** Such a bulk is parsed twice, and needs the disk. With a heap of 1 GB that begins at 25 MB, or about 45,000 items. One whose client goes stops between two slices. Speed was not measured.
 
-**Left.** Other bodies are parsed whole, at 16 bytes a byte, so a search, `_mget` or statement of over about 6 MB gets 413 with a heap of 1 GB.
-`repro/statement_within_100_mb_is_refused.py` is expected to fail. A document of 16 MB once got 503 on two shared cores, which was not staged again.
+## Statements
+
+Other bodies were charged 16 bytes a byte, so a statement of over about 6 MB got 413 with a heap of 1 GB (`repro/statement_within_100_mb_is_refused.py`).
+`/_sql` charges for what it makes of its body anyway. So it now pays only for the tree and for the buffers of its longest string. `TreeSizeTest.longStrings…` compares that with what is allocated, and failed before.
+
+**Left.** With 1 GB, one string may have about 12 MB and a body of many about 30. A statement is held whole, so more gets 413, which names `cutline.memory`.
+Searches and `_mget` still pay 16 bytes a byte, for the filters that they compile. Their own limits, 4 million characters and 10,000 ids, fit within that.
+A document of 16 MB once got 503 on two shared cores, which was not staged again.

@@ -68,6 +68,12 @@ public record Request(
         return Json.parse(body(), "the body");
     }
 
+    /** As {@link #json}, but only the tree is charged. For an endpoint that makes little of that, or charges for it. */
+    public ObjectNode bareJson() {
+        memory.grow(TreeSize.whileParsing(body()));
+        return Json.parse(body(), "the body");
+    }
+
     /** For an endpoint that is about to parse the whole body. */
     public void chargeTree() {
         int treeBytesPerByte = 16;

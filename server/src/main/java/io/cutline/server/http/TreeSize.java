@@ -9,16 +9,32 @@ public final class TreeSize {
     private static final int BYTES_PER_ITEM = 24;
     private static final int BYTES_PER_FRACTION = 40;
 
+    /** A string is gathered as characters, and then in a builder that may have to widen. */
+    private static final int BUFFER_BYTES_PER_BYTE = 6;
+
     private TreeSize() {}
 
     public static long of(byte[] json) {
+        return of(json, 0);
+    }
+
+    /** With the buffers for its longest string. */
+    static long whileParsing(byte[] json) {
+        return of(json, BUFFER_BYTES_PER_BYTE);
+    }
+
+    private static long of(byte[] json, long perByteOfLongestString) {
+        int stringStart = 0;
+        int longest = 0;
         long bytes = (long) Character.BYTES * json.length;
         boolean inString = false;
         for (int at = 0; at < json.length; at++) {
             if (inString) {
                 inString = json[at] != '"';
                 at += json[at] == '\\' ? 1 : 0;
+                longest = Math.max(longest, at - stringStart);
             } else {
+                stringStart = at;
                 inString = json[at] == '"';
                 bytes += switch (json[at]) {
                     case '{' -> BYTES_PER_OBJECT;
@@ -31,6 +47,6 @@ public final class TreeSize {
                 };
             }
         }
-        return bytes;
+        return bytes + perByteOfLongestString * longest;
     }
 }

@@ -53,7 +53,7 @@ public final class SqlEndpoint {
     }
 
     private Reply query(Request request) {
-        ObjectNode body = request.json();
+        ObjectNode body = request.bareJson();
         Json.allowOnly(body, "a query", KEYS);
         for (String key : KEYS) {
             if (!key.equals("params")
