@@ -10,7 +10,10 @@ Found by a model's reading of the journal.
 
 **Cost.** A statement, parameter or setting beyond that gets 53200, where it used to take the room of running queries.
 
-**Left.** The shares are of the limit. Where dictionaries leave queries much less than that, statements can still fill what remains. Roles do not limit connections or writes.
+**Where other uses leave less.** Those shares are of the limit, so beside large dictionaries statements could still fill what remained. A statement is now named only if the pool can also
+find a third more than all sessions keep, or a seventh for a modest user. The allowance would not do, since it counts on dictionaries being given back. `OneRequestTest.statementsLeaveRoomAlso…` failed before.
+
+**Left.** Roles do not limit connections or writes, and do not promise to.
 
 **K33.** `repro/largest_requests.py` sends 18 shapes of request in four sizes, from eight clients at once, to a node of 256 MB. The node answered all, and gave back its charges.
 It compares no allocation with its charge, which `TreeSizeTest`, `SourceFilterTest` and `BulkParserTest` do for their parts. A bulk [no longer keeps](k60-large-bulk-is-refused.md) an uncharged copy.

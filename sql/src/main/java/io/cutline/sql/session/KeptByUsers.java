@@ -59,8 +59,7 @@ final class KeptByUsers {
                 }
             });
             long limit = queries.limitBytes();
-            boolean modest = bytesByUser.getOrDefault(caller.name(), 0L) - ownBytes + bytes < limit / MODEST_SHARE;
-            long mostOfAll = limit - limit / SHARE / (modest ? 2 : 1);
+            long mostOfAll = limit - limit / partsWithOneLeft(bytes, limit);
             if (bytes > FREE_BYTES && allBytes.get() - ownBytes + bytes > mostOfAll) {
                 throw ErrorCode.OUT_OF_MEMORY.error(
                         "the prepared statements, parameters, settings and answers of all sessions would take over ",
@@ -68,6 +67,27 @@ final class KeptByUsers {
                         " bytes, which is the most under ",
                         NodeSetting.NODE_QUERY_MEMORY.key());
             }
+        }
+
+        /** As {@link #require}, for what may stay for good. The same parts must be left of what other uses leave to queries now. */
+        void requireLasting(long bytes) {
+            require(bytes);
+            long kept = allBytes.get() - ownBytes + bytes;
+            long needed = kept + kept / (partsWithOneLeft(bytes, kept) - 1);
+            if (bytes > FREE_BYTES
+                    && needed > Math.max(queries.guaranteedBytes(), queries.usedBytes())
+                    && !queries.makeRoom(needed - queries.usedBytes())) {
+                throw ErrorCode.OUT_OF_MEMORY.error(
+                        "the prepared statements of all sessions would leave queries too little of ",
+                        NodeSetting.NODE_QUERY_MEMORY.key(),
+                        " while other work fills ",
+                        NodeSetting.MEMORY.key());
+            }
+        }
+
+        private int partsWithOneLeft(long bytes, long wholeBytes) {
+            long usersBytes = bytesByUser.getOrDefault(caller.name(), 0L) - ownBytes + bytes;
+            return usersBytes < wholeBytes / MODEST_SHARE ? 2 * SHARE : SHARE;
         }
 
         void set(long bytes) {

@@ -120,7 +120,7 @@ final class SessionMemory implements AutoCloseable {
     private void change(long moreBytes) {
         if (moreBytes > 0) {
             requireRoom();
-            requireShare(moreBytes);
+            share.require(longBytes + restBytes() + moreBytes);
         }
         cover(moreBytes);
     }
@@ -144,17 +144,13 @@ final class SessionMemory implements AutoCloseable {
         long shortText = name.isEmpty() || last != null ? 0 : (long) BYTES_PER_CHARACTER * lastLength;
         long smallBytes = shortText + ObjectVector.widthOf(name) + moreBytes;
         if (!name.isEmpty()) {
-            requireShare(smallBytes + (last == null ? 0 : last.used()));
+            share.requireLasting(longBytes + restBytes() + smallBytes + (last == null ? 0 : last.used()));
         }
         cover(smallBytes);
         Kept before = named.put(name, new Kept(last, smallBytes));
         last = null;
         Optional.ofNullable(before).ifPresent(Kept::release);
         share.set(longBytes + rest.used());
-    }
-
-    private void requireShare(long moreBytes) {
-        share.require(longBytes + restBytes() + moreBytes);
     }
 
     /** Keeps the statement that now has this name charged, until the result is run. */

@@ -8,8 +8,10 @@ import io.cutline.core.access.Audit;
 import io.cutline.core.access.Caller;
 import io.cutline.core.access.Limit;
 import io.cutline.core.access.Rights;
+import io.cutline.core.memory.ChildPool;
 import io.cutline.core.memory.MemoryPool;
 import io.cutline.core.memory.MemoryUse;
+import io.cutline.core.settings.NodeSettings;
 import io.cutline.exec.IdleHolder;
 import io.cutline.sql.Session;
 import java.time.Duration;
@@ -106,6 +108,22 @@ class OneRequestTest extends OneSession {
             others.nameLast("c", 200 << 10);
             first.release(_ -> true);
             second.nameLast("b", 200 << 10);
+        }
+    }
+
+    @Test
+    void statementsLeaveRoomAlsoWhereOtherUsesHaveTakenMostOfTheLimit() {
+        MemoryPool pool = MemoryPool.of(new NodeSettings(Map.of(), 256 << 20, 4));
+        ChildPool queries = pool.child(MemoryUse.QUERIES);
+        ChildPool dictionaries = pool.child(MemoryUse.COLUMNS);
+        dictionaries.addRevoker(_ -> {});
+        while (queries.makeRoom(2 * queries.guaranteedBytes())) {
+            dictionaries.record(queries.guaranteedBytes() / 100);
+        }
+        try (SessionMemory memory = memoryOf(new KeptByUsers(queries), Caller.UNRESTRICTED)) {
+            memory.nameLast("a", queries.guaranteedBytes() * 14 / 10);
+            assertThatThrownBy(() -> memory.nameLast("b", queries.guaranteedBytes() * 2 / 10))
+                    .hasMessageContaining("of all sessions");
         }
     }
 
