@@ -2,8 +2,6 @@
 
 Found by the outside check of f5f98ea.
 
-**It is partly fixed.**
-
 **How it showed.** On 64 cold machines, [37 queries failed](../query-tree.md) since neighbours were too busy to answer pings. In simulation, scans failed with "it is not answering" when every reply of a group's three replicas came 1.5 s late
 and the work was long, or 3 s late. The 64 machines were not run again.
 
@@ -22,6 +20,8 @@ and pauses of up to 50 s, with and without relays. No row was doubled or missing
 **Silent only to queries.** Queries have network threads and connections of their own, which an overload can starve while the node is otherwise well. A coordinator that did not happen to ping such replicas failed the query.
 Each patient probe now goes with a ping on the control lane, whose answer ends the silence. `OverloadTest.replicasThatAreSilentOnlyToQueries…`, for 10 and 40 s, failed before. That is two more small calls a second, of a kind that older nodes serve.
 
-**What is left.** Replicas that say nothing on any lane for some 8 s fail the query (`OverloadTest.expectedToFail…`). No fix is possible for 10 s or more. Until their first word, every other node sees exactly what it would see if
+**Silent on every lane (K53).** Replicas that say nothing at all for some 8 s fail the query. That was listed as a bug, but the promises ask for it: availability covers one node in trouble, more may give an error,
+and a lost shard must be named within 10 s. So the test that was expected to fail is now `OverloadTest.replicasThatSayNothing…`, which also checks the time and the name.
+No fix is possible for 10 s or more. Until their first word, every other node sees exactly what it would see if
 they were paused for good, and then the query must fail within 10 s. The seconds between are left for the wait for a cut and for relays. The real transport also replaces a connection that is silent for over 4 s,
 so by reading, a steady delay above that is a lost node, though the simulation bears 8 s. Such a group is still hedged to all its replicas.

@@ -171,11 +171,18 @@ class OverloadTest {
                         assertThat(result.failure().orElseThrow()).hasMessageContaining("no replica can serve shard"));
     }
 
-    /** What is left of bug 50. A lost shard must fail a scan within 10 s, and until its first reply a replica looks lost. */
+    /** Until its first word, a late replica is a paused one to all others. And a lost shard must fail a scan within 10 s. */
     @Test
-    void expectedToFailReplicasThatSayNothingForTenSecondsFailNoScan() {
-        assertThat(lateReplicas(10_000, 1).finish())
-                .allMatch(result -> result.failure().isPresent());
+    void replicasThatSayNothingForTenSecondsFailAScanJustAsPausedOnesDo() {
+        SimulatedScans paused = new SimulatedScans(3);
+        SimulatedScans.members(1).forEach(node -> paused.node(node).pause());
+        paused.load(3, Duration.ofMillis(20));
+        for (SimulatedScans scans : List.of(paused, lateReplicas(10_000, 1))) {
+            assertThat(scans.finish()).hasSize(3).allSatisfy(result -> {
+                assertThat(result.failure().orElseThrow()).hasMessageContaining("no replica can serve shard");
+                assertThat(result.took()).isLessThan(Duration.ofSeconds(10));
+            });
+        }
     }
 
     private static SimulatedScans lateReplicas(int delayMillis, int serviceSeconds) {
