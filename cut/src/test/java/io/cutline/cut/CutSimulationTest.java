@@ -66,6 +66,21 @@ class CutSimulationTest {
         }
     }
 
+    @Test
+    void norIsAnyWhileALeaderThatHasHandedOverVouches() {
+        for (CutWorld.Shape shape : SHAPES) {
+            Seeds.run(
+                    30,
+                    100,
+                    seed -> assertThat(new Story(seed, CutWorld.Bug.NONE, shape).runWithHandOvers())
+                            .isEmpty());
+        }
+        assertThat(caught(
+                        seed -> new Story(seed, CutWorld.Bug.NO_VACANCY_CHECK, CutWorld.Shape.FLAT).runWithHandOvers(),
+                        "torn"))
+                .isGreaterThanOrEqualTo(30);
+    }
+
     /** A fresh cut then meets any id, which must not let an older one stand for a cut that another node has given. */
     @Test
     void afterALossOfMetadataNoCutIsOlderThanTheOneNamed() {
@@ -128,6 +143,21 @@ class CutSimulationTest {
             }
             sim.run(FAULTY);
             return recover();
+        }
+
+        List<String> runWithHandOvers() {
+            world.every(Duration.ofMillis(700), () -> {
+                ModelLog<?> log = world.pick(world.groups).log();
+                String heir = world.pick(log.members());
+                String leader = log.leader().orElseThrow();
+                if (stormy
+                        && !heir.equals(leader)
+                        && world.node(leader).isRunning()
+                        && world.node(heir).isRunning()) {
+                    log.handOver(heir, upTo(Duration.ofMillis(1500)));
+                }
+            });
+            return run();
         }
 
         List<String> runAfterALoss() {

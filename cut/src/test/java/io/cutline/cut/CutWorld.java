@@ -69,6 +69,7 @@ final class CutWorld {
         NONE,
         NO_REFUSAL_CHECK,
         NO_LEADERSHIP_CHECK,
+        NO_VACANCY_CHECK,
         NEWEST_READERS,
         LEDGER_FORGOTTEN
     }
@@ -280,6 +281,16 @@ final class CutWorld {
             return bug == Bug.NO_LEADERSHIP_CHECK
                     ? CompletableFuture.completedFuture(true)
                     : replica.confirmLeadership(term);
+        }
+
+        @Override
+        public OptionalLong handedOverTerm() {
+            return replica.handedOverTerm();
+        }
+
+        @Override
+        public CompletableFuture<Boolean> confirmVacancy(long term) {
+            return bug == Bug.NO_VACANCY_CHECK ? CompletableFuture.completedFuture(true) : replica.confirmVacancy(term);
         }
     }
 

@@ -5,11 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.simulation.ModelLog;
 import java.time.Duration;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Promise 4 while leads are handed over. Nobody vouches for a group from its leader's vote until its heir is ready. */
+/** Promise 4 while leads are handed over. The old leader vouches for its group until its heir is ready. */
 class HandOverTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 300, 700})
@@ -19,9 +18,11 @@ class HandOverTest {
     }
 
     /** A node that has just started has taken that long, on busy cores. */
-    @Test
-    void expectedToFailCutsStayFreshWhenTheElectionTakesOverASecond() {
-        assertThat(oldestCutAsLeadsAreHandedOver(Duration.ofMillis(1300))).isGreaterThan(Duration.ofMillis(1500));
+    @ParameterizedTest
+    @ValueSource(ints = {1300, 3000})
+    void cutsStayFreshWhenTheElectionTakesOverASecond(int electionMillis) {
+        assertThat(oldestCutAsLeadsAreHandedOver(Duration.ofMillis(electionMillis)))
+                .isLessThan(Duration.ofMillis(800));
     }
 
     private static Duration oldestCutAsLeadsAreHandedOver(Duration election) {
@@ -30,12 +31,7 @@ class HandOverTest {
         world.sim.run(Duration.ofSeconds(3));
         for (CutWorld.Group group : world.groups) {
             ModelLog<?> log = group.log();
-            String leader = log.leader().orElseThrow();
-            world.declining.add(group.id());
-            world.sim.after(election, () -> {
-                log.elect(log.members().getLast(), leader);
-                world.declining.remove(group.id());
-            });
+            log.handOver(log.members().getLast(), election);
         }
         return oldestCut(world, world.nodes, Duration.ofSeconds(5));
     }

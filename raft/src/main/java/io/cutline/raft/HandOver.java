@@ -26,14 +26,22 @@ final class HandOver {
     private final Wiring wiring;
     private final Proposals proposals;
     private final Membership membership;
+    private final Vacancy vacancy;
     private final Executor errands;
     private final Supplier<RatisRun> run;
     private CompletableFuture<?> abdication = CompletableFuture.completedFuture(null);
 
-    HandOver(Wiring wiring, Proposals proposals, Membership membership, Executor errands, Supplier<RatisRun> run) {
+    HandOver(
+            Wiring wiring,
+            Proposals proposals,
+            Membership membership,
+            Vacancy vacancy,
+            Executor errands,
+            Supplier<RatisRun> run) {
         this.wiring = wiring;
         this.proposals = proposals;
         this.membership = membership;
+        this.vacancy = vacancy;
         this.errands = errands;
         this.run = run;
     }
@@ -97,7 +105,7 @@ final class HandOver {
                                     .anyMatch(heir ->
                                             heir.matchIndex() >= ratis.last().index()));
             Optional<Replicator> heir = heirs.stream().max(Comparator.comparingLong(Replicator::matchIndex));
-            if (heir.isEmpty() || isOver.getAsBoolean() || !ratis.tellToStand(heir.get(), term)) {
+            if (heir.isEmpty() || !vacancy.beginUnless(isOver, term) || !ratis.tellToStand(heir.get(), term)) {
                 return Optional.empty();
             }
             await(

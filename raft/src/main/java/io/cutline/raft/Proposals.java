@@ -24,6 +24,7 @@ final class Proposals {
     private final Supplier<RatisRun> run;
     private final Map<Long, CompletableFuture<Object>> pending = new ConcurrentHashMap<>();
     private final AtomicLong ids = new AtomicLong();
+    private final AtomicLong failed = new AtomicLong();
     private final Semaphore room = new Semaphore(MAX_BYTES);
     private final AtomicInteger pauses = new AtomicInteger();
 
@@ -50,10 +51,16 @@ final class Proposals {
             if (failure == null) {
                 answer.complete(result);
             } else {
+                failed.incrementAndGet();
                 answer.completeExceptionally(failure);
             }
         });
         return answer;
+    }
+
+    /** How many entries it has taken and then failed. Each is counted before its sender hears of it. */
+    long failed() {
+        return failed.get();
     }
 
     CompletableFuture<Long> commitMarker(long term) {

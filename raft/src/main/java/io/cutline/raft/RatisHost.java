@@ -76,6 +76,7 @@ public final class RatisHost implements RaftHost {
         route(RecoveryElection.REPORT, group -> group, (replica, _) -> replica.report());
         route(RecoveryElection.PROMISE, RecoveryElection.Claim::group, RatisReplica::promise);
         route(Takeover.SHUN, Takeover.Motion::group, RatisReplica::shun);
+        route(Vacancy.ASK, Vacancy.Question::group, RatisReplica::answer);
         Canvass.serve(direct);
         route(Calls.PIECES, Calls.Pieces::group, (replica, pieces) -> done(replica.receive(pieces)));
         route(Calls.INSTALL, Calls.Install::group, (replica, install) -> done(replica.receive(install)));

@@ -50,6 +50,7 @@ final class RatisReplica implements RaftReplica, LogView {
     private final Proposals proposals;
     private final Membership membership;
     private final RecoveryElection recoveryElection;
+    private final Vacancy vacancy;
     private final HandOver handOver;
     private final LeaderWatch leaderWatch;
     private final Takeover takeover;
@@ -111,7 +112,8 @@ final class RatisReplica implements RaftReplica, LogView {
         proposals = new Proposals(serial, this::running);
         membership = new Membership(wiring, proposals, this::running);
         recoveryElection = new RecoveryElection(group, host.direct(), host.scheduler(), this, gate, admissions);
-        handOver = new HandOver(wiring, proposals, membership, errands, this::running);
+        vacancy = new Vacancy(wiring, this, proposals);
+        handOver = new HandOver(wiring, proposals, membership, vacancy, errands, this::running);
         leaderWatch = new LeaderWatch(transport.self(), host.settings(), handOver);
         takeover = new Takeover(wiring, host.health(), inbox, this::running);
         receiver = new SnapshotReceiver(log.incoming());
@@ -180,7 +182,11 @@ final class RatisReplica implements RaftReplica, LogView {
         if (!wiring.gate().isTrusted()) {
             return Role.RECOVERING;
         }
-        return ratis.leads(term) ? Role.LEADER : Role.FOLLOWER;
+        if (!ratis.leads(term)) {
+            return Role.FOLLOWER;
+        }
+        vacancy.noteServing(term);
+        return Role.LEADER;
     }
 
     OptionalLong trustedTerm(Optional<Long> incumbent) {
@@ -203,6 +209,20 @@ final class RatisReplica implements RaftReplica, LogView {
                 ? host.termChecks()
                         .confirm(wiring.group(), term, voters, wiring.gate().incumbents())
                 : CompletableFuture.completedFuture(false);
+    }
+
+    @Override
+    public OptionalLong handedOverTerm() {
+        return vacancy.term();
+    }
+
+    @Override
+    public CompletableFuture<Boolean> confirmVacancy(long term) {
+        return stopped.get() ? CompletableFuture.completedFuture(false) : vacancy.confirm(term);
+    }
+
+    CompletableFuture<Vacancy.Answer> answer(Vacancy.Question question) {
+        return stopped.get() ? CompletableFuture.completedFuture(new Vacancy.Answer(false)) : vacancy.answer(question);
     }
 
     @Override

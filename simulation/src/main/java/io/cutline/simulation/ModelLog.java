@@ -24,6 +24,7 @@ public final class ModelLog<T> {
     private final List<String> members;
     private final List<T> committed = new ArrayList<>();
     private final Map<String, Long> seenTerms = new HashMap<>();
+    private final Map<String, Long> servedTerms = new HashMap<>();
     private final Map<String, Replica> replicas = new HashMap<>();
     private long term;
     private Optional<String> leader = Optional.empty();
@@ -61,15 +62,27 @@ public final class ModelLog<T> {
 
     /** The third member hears nothing of this election. */
     public void elect(String candidate, String voter) {
+        elect(candidate, voter, Duration.ZERO);
+    }
+
+    /** The leader votes for its heir, which takes about so long to get ready. */
+    public void handOver(String heir, Duration election) {
+        Replica former = replicas.get(leader.orElseThrow());
+        former.handedOverTerm = former.leadingTerm();
+        elect(heir, former.node.self(), election);
+    }
+
+    private void elect(String candidate, String voter, Duration election) {
         long won = ++term;
         leader = Optional.of(candidate);
         seenTerms.put(candidate, won);
         seenTerms.put(voter, won);
         Replica replica = replicas.get(candidate);
         int inherited = committed.size();
-        replica.node.schedule(Duration.ofMillis(sim.random().nextInt(100)), () -> {
+        replica.node.schedule(election.plusMillis(sim.random().nextInt(100)), () -> {
             replica.applyThrough(inherited);
             replica.ledTerm = Math.max(replica.ledTerm, won);
+            servedTerms.merge(candidate, won, Math::max);
         });
     }
 
@@ -84,6 +97,7 @@ public final class ModelLog<T> {
         private final Consumer<Integer> onApplied;
         private int applied;
         private long ledTerm = -1;
+        private OptionalLong handedOverTerm = OptionalLong.empty();
 
         private Replica(SimNode node, Consumer<Integer> onApplied) {
             this.node = node;
@@ -123,25 +137,45 @@ public final class ModelLog<T> {
             return askPeers(peer -> seenTerms.getOrDefault(peer, 0L) <= inTerm).handle((_, failure) -> failure == null);
         }
 
+        public OptionalLong handedOverTerm() {
+            return handedOverTerm;
+        }
+
+        /** Whether it has handed over in that term, and every member then says that it has not led since. */
+        public CompletableFuture<Boolean> confirmVacancy(long inTerm) {
+            if (!handedOverTerm.equals(OptionalLong.of(inTerm))) {
+                return CompletableFuture.completedFuture(false);
+            }
+            CompletableFuture<Boolean> result = new CompletableFuture<>();
+            AtomicInteger awaited = new AtomicInteger(members.size());
+            node.schedule(TIMEOUT, () -> result.complete(false));
+            Consumer<Boolean> hear = agrees -> {
+                if (!agrees || awaited.decrementAndGet() == 0) {
+                    result.complete(agrees);
+                }
+            };
+            members.forEach(member -> send(node.self(), member, () -> {
+                boolean agrees = servedTerms.getOrDefault(member, 0L) <= inTerm;
+                sim.network().send(member, node.self(), () -> node.execute(() -> hear.accept(agrees)));
+            }));
+            return result.whenComplete((stands, _) -> handedOverTerm = stands ? handedOverTerm : OptionalLong.empty());
+        }
+
+        private void send(String from, String to, Runnable onArrival) {
+            sim.network().send(from, to, () -> sim.node(to).orElseThrow().execute(onArrival));
+        }
+
         /** Completes when either peer has agreed, which makes a quorum with this replica. */
         private CompletableFuture<Void> askPeers(Predicate<String> agrees) {
             CompletableFuture<Void> quorum = new CompletableFuture<>();
             node.schedule(TIMEOUT, () -> quorum.completeExceptionally(new NoReply("any", "no quorum")));
             for (String peer : members) {
                 if (!peer.equals(node.self()) || members.size() == 1) {
-                    sim.network()
-                            .send(
-                                    node.self(),
-                                    peer,
-                                    () -> sim.node(peer).orElseThrow().execute(() -> {
-                                        if (agrees.test(peer)) {
-                                            sim.network()
-                                                    .send(
-                                                            peer,
-                                                            node.self(),
-                                                            () -> node.execute(() -> quorum.complete(null)));
-                                        }
-                                    }));
+                    send(node.self(), peer, () -> {
+                        if (agrees.test(peer)) {
+                            sim.network().send(peer, node.self(), () -> node.execute(() -> quorum.complete(null)));
+                        }
+                    });
                 }
             }
             return quorum;

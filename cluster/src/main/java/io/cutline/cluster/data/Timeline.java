@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
@@ -148,7 +149,7 @@ public final class Timeline {
     /**
      * Numbers that hold for any real instant at which this node's clock read from {@code early} to {@code late}: every
      * write in them had been committed by then, and no later write had been revealed, here or by another leader. Empty
-     * if this replica cannot vouch for that.
+     * if this replica cannot vouch for that. One that has handed over still can, until its heir serves.
      */
     public CompletableFuture<Optional<Vouched>> committedAt(LeaderLog raft, long early, long late) {
         return committedAt(raft, early, late, _ -> false);
@@ -159,15 +160,20 @@ public final class Timeline {
         // On a follower too, which then knows what hold it needs as soon as it leads.
         noteWidth(late - early);
         RaftReplica.Status status = raft.status();
-        if (status.role() != RaftReplica.Role.LEADER) {
+        boolean leads = status.role() == RaftReplica.Role.LEADER;
+        OptionalLong led = leads ? OptionalLong.of(status.term()) : raft.handedOverTerm();
+        if (led.isEmpty()) {
             return CompletableFuture.completedFuture(Optional.empty());
         }
-        Optional<Vouched> vouched = lookBack(status.term(), early, late).filter(_ -> !objects.test(status.term()));
+        long term = led.getAsLong();
+        Optional<Vouched> vouched = lookBack(term, early, late).filter(_ -> !objects.test(term));
         // Asked even after a refusal, since the time that it takes sets the cap on the hold.
-        CompletableFuture<Boolean> confirmed = timed(raft, status.term());
+        CompletableFuture<Boolean> confirmed = (leads ? timed(raft, term) : CompletableFuture.completedFuture(false))
+                .thenCompose(
+                        stillLeads -> stillLeads ? CompletableFuture.completedFuture(true) : raft.confirmVacancy(term));
         return vouched.isEmpty()
                 ? CompletableFuture.completedFuture(vouched)
-                : confirmed.thenApply(stillLeads -> stillLeads ? vouched : Optional.empty());
+                : confirmed.thenApply(isLastToServe -> isLastToServe ? vouched : Optional.empty());
     }
 
     private synchronized void noteWidth(long nanos) {
