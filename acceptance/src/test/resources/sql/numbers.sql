@@ -42,3 +42,10 @@ error SELECT price * 1e305 FROM sales WHERE price IS NOT NULL
 error SELECT price * 5e-324::float8 FROM sales WHERE price IS NOT NULL
 SELECT price * 0, 1 - price, price - price, (price * -0.0::float8)::text FROM sales WHERE price IS NOT NULL
 SELECT width_bucket(qty, ARRAY[0, 3, 3, 10]), width_bucket(price, ARRAY[-0.0, 2.5, 'NaN']::float8[]) FROM sales
+
+-- No comparison with a real rounds its other side.
+SELECT n, n IN (100000000::real, 5::real), n NOT IN (100000000::real, 5), n::bigint IN (100000001, 5::real, NULL) FROM generate_series(100000000, 100000004) g (n)
+SELECT 19.99 IN (19.99::real, 5::real), 19.99::real IN (19.99, 5), '19.99' IN (19.99::real, 5), 19.99::float8 IN (19.99::real, 5), 1e50 IN (1::real, 2)
+SELECT n, n IN (SELECT 100000000::real), n IN (VALUES (100000000::real), (5)), n = ANY (ARRAY[100000000::real, 5]), (n, 1) IN ((100000000::real, 1), (5, 1)) FROM generate_series(100000000, 100000004) g (n)
+SELECT n, CASE n WHEN 100000000::real THEN 1 END, n IS DISTINCT FROM 100000000::real, n BETWEEN 5::real AND 100000000::real, nullif(n, 100000000::real) FROM generate_series(100000000, 100000004) g (n)
+SELECT count(*) FROM generate_series(100000000, 100000004) g (n) JOIN (VALUES (100000000::real)) r (n) USING (n)

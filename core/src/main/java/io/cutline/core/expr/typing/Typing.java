@@ -310,9 +310,17 @@ public final class Typing {
         }
         Optional<Type> type = alike.size() > 2 ? findCommonType(alike) : Optional.empty();
         List<Expr> tests = new ArrayList<>();
-        type.ifPresent(common -> tests.addAll(among(coerceAll(alike, common))));
+        type.ifPresent(common -> tests.addAll(among(comparable(alike, common))));
         (type.isPresent() ? others : list).forEach(item -> tests.add(operator("=", value, item)));
         return Exprs.or(tests);
+    }
+
+    /** Only the items become the list's type. The value is then compared with them as by {@code =}, which rounds nothing to a real. */
+    private List<Expr> comparable(List<Expr> valueAndItems, Type ofList) {
+        List<Expr> alike = new ArrayList<>(valueAndItems.subList(0, 1));
+        alike.addAll(coerceAll(valueAndItems.subList(1, valueAndItems.size()), ofList));
+        Type ofValue = alike.getFirst().type();
+        return coerceAll(alike, ofList == Type.REAL && ofValue != ofList && ofValue.isNumber() ? Type.DOUBLE : ofList);
     }
 
     /** Tests for the first of these being one of the rest, which have its type. */
