@@ -162,6 +162,12 @@
         <artifactId>apache5-client</artifactId>
         <version>${aws.version}</version>
       </dependency>
+      <!-- Its time zone rules decide what a log entry does: see ShippedZoneRules. -->
+      <dependency>
+        <groupId>org.threeten</groupId>
+        <artifactId>threetenbp</artifactId>
+        <version>1.7.5</version>
+      </dependency>
       <dependency>
         <groupId>com.google.guava</groupId>
         <artifactId>guava</artifactId>

@@ -2,6 +2,7 @@
 
 A deleted user fetches all the rest of a cursor, and a demoted admin reads a query that another user begins afterwards.
 With `commit`, a deleted user's COMMIT drops a view, and a query escapes its role's new timeout (V3, B6, S9).
+With `sweep`, a deleted user's running `_delete_by_query` goes on deleting.
 With `new`, a user who has just been made is told that the password is wrong. With `control` no node is cut off.
 """
 
@@ -134,6 +135,24 @@ def late_commit() -> list[str]:
     return leaks + ([] if isinstance(rows, str) else ["a query escaped its role's timeout"])
 
 
+def late_sweep() -> list[str]:
+    put_user("ana", {"t": "write"})
+    path = "/t/_delete_by_query?scroll_size=10&requests_per_second=0.5&max_docs=20"
+    sweep = spawn(lambda: say("her sweep", brief(c.call(away, "POST", path, {"query": {"match_all": {}}}, user="ana"))))
+    while c.call(near, "GET", "/t/_count")[1]["count"] == 50_000:
+        time.sleep(0.1)
+    began = time.time()
+    cut_off()
+    must("deletion", c.call(near, "DELETE", "/_security/user/ana"))
+    if time.time() - began > 19:
+        end("could not stage: her deletion took until her second batch", 2)
+    time.sleep(began + 21 - time.time())
+    links.heal()
+    sweep.join()
+    late = 49_990 - c.call(near, "GET", "/t/_count")[1]["count"]
+    return [f"a deleted user deleted {late} more documents"] if late else []
+
+
 links = Links(3)
 with Secured(3, "512m", "-Dcutline.cores=2") as c:
     c.create("t", 3, {"k": "long"})
@@ -141,7 +160,8 @@ with Secured(3, "512m", "-Dcutline.cores=2") as c:
     c.load("t", 50_000, lambda i: {"k": i})
     near = assembler(c)
     away = (near + 1) % 3
-    found = new_user() if "new" in sys.argv else late_commit() if "commit" in sys.argv else old_users()
+    stories = {"new": new_user, "commit": late_commit, "sweep": late_sweep}
+    found = next((story for name, story in stories.items() if name in sys.argv), old_users)()
     if found:
         end("BUG: " + ", and ".join(found), 1)
     end("ok", 0)

@@ -26,7 +26,11 @@ So a shard that opens such a commit parses every source, and compares each store
 That costs time once, at a replica's first start on this build. One node with a million documents of six fields, on three busy cores, was green after 20 s, against 9 to 10 s before and at its next start. Queries then read stored values as before.
 Only rows up to one that was really wrong are read from their sources, as for a field that was mapped late. A commit's history has one more word for each field. An older build skips it, and f5f98ea opened that node's folder again.
 
-**What is left.** A forgotten field still refuses documents that do not fit it, though the mapping does not show it. If it is missing from the mapping at that first start, and is added again later, the older rows are read from their sources.
+**A field that no mapping showed (K66)** still refused documents that did not fit it, as did a forgotten `"dynamic": "strict"`. After an accepted loss, the node that leads the metadata now asks every group for its mapping, and puts back what the metadata lacks (`ForgottenMappings`).
+That takes wire level 8, a leader in each of the index's groups, and one call to each group whenever another node comes to lead. To drop the field from the groups would have undone an acknowledged change, and moved the others' positions.
+The test is `AcceptedLossTest.aForgottenFieldThatRefusesDocumentsIsShownAgain`.
+
+**What is left.** If a forgotten field is missing from the mapping at that first start, and is added again later, the older rows are read from their sources.
 
 **Attacked.** Old disks make the metadata forget a field with no accepted loss, and it could then be added with another type. Every change of a mapping now asks the groups first
 (`RecoveryTest.aFieldThatOldDisks…`). So it needs a leader of this build in each of the index's groups, and without one changes nothing.

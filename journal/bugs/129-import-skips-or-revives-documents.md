@@ -27,6 +27,22 @@ Now the check reads the source again after it has deleted, and writes what it fi
 
 A writer's own document is never replaced. Beside writers, one whose version is not below the source's may still be on its way there, and no reading of the two sides can tell. It is now named as `kept`.
 
-**Left.** A deleted document is visible until the next check, which comes after about half a million documents or at the end (`ImportTest.expectedToFail…`). The deletion found nothing in the copy, so only the source can tell of it,
-and it may come between any reading of the source and the write. To end that, the copy would have to refuse reads during the import, or log each query and run it on later writes. Neither was tried.
-A document whose array of objects holds a nested field is rejected by name.
+## A deleted document showed until the next check
+
+The deletion found nothing in the copy, and it may come between any reading of the source and the write.
+
+**Fix.** An import reads in rounds (`ImportRound`). It gets a round's number, refreshes the source, and names that number in each write. A `_delete_by_query` of the index ends the rounds so far, in every group's log, before it takes its cut (`ImportRounds`).
+So a document that was read before the source deleted it is either in that cut or refused, and the import reads a refused one again. A round outlasts the start of the next by 2 s, or a steady stream of deletions would refuse every page.
+
+| option | why not |
+| --- | --- |
+| Refuse reads during the import | The manual lets them run |
+| Log each query, and run it on later writes | A shard cannot run a query as it applies a write, and it would delete what was written again |
+
+The shards now decide that no update is a `noop` during an import, by the mapping in their log. The node that took the request had gone by its own, which may be old.
+
+**Tests.** `ImportTest.aDocumentThatAQueryDeletedNeverShows` and `ImportRoundsTest`.
+
+**Cost.** Wire level 8. From `--prepare` until the copy ends, a deletion by query takes 2 s and two changes of the metadata more, so it needs the metadata's leader.
+
+**Left.** An import that began below wire level 8 has no rounds, and names such documents. A document whose array of objects holds a nested field is rejected by name.

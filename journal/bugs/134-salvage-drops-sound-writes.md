@@ -27,7 +27,7 @@ The log has no outcomes, so a write that a lost document had refused took effect
 
 **Test.** `SalvageTest.aWriteThatALostDocumentHadRefusedStaysRefused`, for a segment and for an entry. Both failed without the fix.
 
-**Cost.** One append for each entry that has a refusal, and a sync too if the group had one member when the replica opened. It was not timed.
+**Cost.** One append and sync on each replica, for each entry that has a refusal. At first only a group of one synced, so a loss of power could take the others' last notes (`GroupCopyTest.aRefusalIsSynced…`).
 
-**Left.** Each of these takes a second fault, or an earlier build. A note may itself be damaged, or find the disk full. A loss of power may take the last notes of a group with several members, which matters once all its replicas are damaged.
+**Left.** Each of these takes a second fault, or an earlier build. A note may itself be damaged, or find the disk full. A follower has none for the entries that it had yet to apply.
 What was damaged before this version first opened it has neither notes nor a spare.

@@ -5,7 +5,7 @@ All got 2xx, and the import then deleted 980.
 
 **Cause.** The import takes back what it wrote and the source no longer has, on condition of the document's sequence number. An update that changes nothing was a `noop`, which keeps that number.
 
-**Fix.** While an index has the import's `gc_deletes`, `Documents.write` turns `detect_noop` off. So every confirmed write changes the number, and the delete is refused. Log entries mean what they did.
+**Fix.** While an index is being imported, [its shards](129-import-skips-or-revives-documents.md) turn `detect_noop` off. So every confirmed write changes the number, and the delete is refused.
 Below wire level 8 an older node may still answer `noop`, so there the import deletes nothing and names the documents.
 It also compares again what it took back, and no longer takes its own tombstone for a writer's newer delete.
 

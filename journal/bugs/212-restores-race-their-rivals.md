@@ -12,4 +12,6 @@ Writing the deleted head back was not built: another sweep could have taken its 
 
 **The tests.** `SnapshotTest.ofSeveralRestoresAtOnceOneTakesTheAlias`, which passed without the fix until it had four rounds, and `ArchiveSimulationTest.theFilesOfADeletedSnapshotOutlastItsRestore`. Only the script covers the taking back.
 
+`cutline restore` raced for its aliases in the same way. It now sends `if_unused=true`, which makes the same entry (`WholeCopiesTest.aRestoreLeavesAnAlias…`).
+
 **The cost.** A command of wire level 8, below which the aliases can still race. A sweep asks the metadata's leader. Files that it spares wait for the next deletion or `_cleanup`. A restore by another cluster is not seen.

@@ -4,11 +4,13 @@ A model's review of the known issues found it, by reading.
 
 **Cause.** A listing called a snapshot failed whenever its maker was down. A maker that was only paused went on, and recorded a success.
 
-**Fix.** A store has no conditional write, so each side raises a flag in the repository, and then looks for the other's. A maker that sees the listing's records a failure.
-A listing that sees the maker's, or cannot write, says that the snapshot is in progress, and why.
+**Fix.** A store has no conditional write, so the maker and any listing agree on the outcome by rounds of flags in the repository (`Flags`). The maker first stores what it would record, so a listing can finish a success.
+A listing that cannot write says that the snapshot is in progress, and why.
 
-**Test.** `ArchiveSimulationTest.aSnapshotThatIsGivenUpAtAnyStepIsNeverASuccess`.
+A first fix had one flag for each side. A listing that saw the maker's could not decide, so a snapshot whose maker died in its last step stayed in progress (K23).
 
-**Cost.** Four small requests for each snapshot. One that is listed while its maker is paused has to be made again.
+**Tests.** `ArchiveSimulationTest.aSnapshotThatIsGivenUpAtAnyStepIsNeverASuccess` and `aMakerThatDiesAtAnyStep…`.
 
-**Left.** A maker of an earlier build ignores the flag. So does a write of the outcome that was reported as failed, and lands later. Such a success is whole.
+**Cost.** Twelve small requests for each snapshot. One that is listed while its maker is paused has to be made again.
+
+**Left.** A maker of an earlier build ignores the flags. So does a write of the outcome that was reported as failed, and lands later. Such a success is whole.

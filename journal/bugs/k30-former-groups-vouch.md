@@ -6,8 +6,11 @@
 
 **Fix.** The node that takes the change also counts the groups that it has seen move or go within a write lease.
 
-**Test.** `LoginsTest.soDoesOneThatHasJustGone`.
+It does not know a group that went while it was away, or before it started. The list of deleted indices and the groups' generations tell it whether there may be one.
+If so, the change waits until no node has a write lease on a state from before then.
 
-**Cost.** Beside silent nodes that were such a quorum, the change takes up to 63 s.
+**Tests.** `LoginsTest.soDoesOneThatHasJustGone` and `andOneThatWentOrMoved…`.
 
-**Left.** A node does not know of a group that came and went while it was away itself, or went just before it started.
+**Cost.** Beside silent nodes that were such a quorum, the change takes up to 63 s. So it may beside any silent node, through a node that started or returned less than a minute ago.
+
+**Left.** Below wire level 8 groups have no generations, so a missed move goes unnoticed.

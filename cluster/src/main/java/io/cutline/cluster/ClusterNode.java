@@ -1,6 +1,7 @@
 package io.cutline.cluster;
 
 import io.cutline.cluster.admin.ClusterAdmin;
+import io.cutline.cluster.admin.ForgottenMappings;
 import io.cutline.cluster.admin.MetadataRescue;
 import io.cutline.cluster.admin.StatusCollector;
 import io.cutline.cluster.admin.Upgrade;
@@ -170,6 +171,7 @@ public final class ClusterNode implements AutoCloseable {
         catalog.listen(discovery::update);
         catalog.listen(health::see);
         catalog.listen(logins::see);
+        scheduler.repeat(ForgottenMappings.LOOK_EVERY, new ForgottenMappings(catalog, documents)::look);
         catalog.listen(betweenReplicas::see);
         histories = own(new Histories(self, transport, discovery, stored, catalog, folder, data::applied));
         StoredStates storedStates = new StoredStates(transport, discovery, stored, metadata::isHalted);

@@ -135,7 +135,6 @@ class AcceptedLossTest {
             cluster.crash(0, 1);
             acceptMetadataLoss(cluster.start(2), 2, 2);
             cluster.start(0, 1).rejoin("changes to the metadata", 0, 1).awaitGreen();
-            assertThat(cluster.state().requireIndex("a").mapping()).isEqualTo(TestCluster.MAPPING);
 
             assertThatThrownBy(
                             cluster.admin().putMapping("a", List.of(new Mapping.Field("price", FieldType.DOUBLE)))
@@ -149,7 +148,7 @@ class AcceptedLossTest {
 
     @Test
     @Execution(CONCURRENT)
-    void expectedToFailAFieldThatNoMappingShowsRefusesNothing() throws IOException {
+    void aForgottenFieldThatRefusesDocumentsIsShownAgain() throws IOException {
         try (TestCluster cluster = new TestCluster(root, 3).start(0, 1, 2)) {
             createAnIndexAndStopTheSurvivor(cluster);
             cluster.admin()
@@ -159,6 +158,12 @@ class AcceptedLossTest {
             acceptMetadataLoss(cluster.start(2), 2, 2);
             cluster.start(0, 1).rejoin("changes to the metadata", 0, 1).awaitGreen();
 
+            TestCluster.eventually()
+                    .until(() -> cluster.state()
+                            .requireIndex("a")
+                            .mapping()
+                            .field("price")
+                            .isPresent());
             Write unfit = new Write.Create("unfit", "{\"price\":\"free\"}".getBytes(StandardCharsets.UTF_8));
             assertThat(cluster.node(2)
                             .documents()

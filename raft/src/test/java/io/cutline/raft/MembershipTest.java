@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -226,6 +227,31 @@ class MembershipTest {
         RaftReplica.Status status = replica.status();
         return Optional.of(
                 new RaftReplica.Sighting(status.term(), replica.syncedIndex(), status.members(), Optional.empty()));
+    }
+
+    @Test
+    void aForcedSurvivorTakesTheVotersThatAnElectionLoggedJustAfterItsLastEntry() throws IOException {
+        try (TestGroup group = new TestGroup(folder, "a", "b", "c")) {
+            group.assertWhole();
+            String lagging = group.leader().self();
+            String ahead = lagging.equals("c") ? "b" : "c";
+            group.stop(lagging);
+            group.write(5, 100);
+            group.stop(Stream.of("a", "b", "c")
+                    .filter(name -> !name.equals(lagging))
+                    .toArray(String[]::new));
+            group.start(lagging, ahead);
+
+            for (String name : List.of(lagging, ahead)) {
+                group.node(name)
+                        .replica
+                        .forceMembers(List.of(lagging, ahead), 0, sighting(group, name))
+                        .join();
+            }
+
+            group.assertWhole();
+            assertThat(group.node(lagging).replica.status().members()).containsExactlyInAnyOrder(lagging, ahead);
+        }
     }
 
     @Test

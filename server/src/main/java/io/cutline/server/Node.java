@@ -246,7 +246,7 @@ public final class Node implements AutoCloseable {
         new AliasEndpoints(cluster.catalog(), cluster.admin(), cuts).addTo(router);
         var documents = new DocumentEndpoints(cluster.catalog(), cluster.documents(), cluster.admin(), cuts);
         documents.addTo(router);
-        new SearchEndpoints(cluster.catalog(), clientSessions(directory), cluster.documents(), cuts)
+        new SearchEndpoints(cluster.catalog(), clientSessions(directory), cluster.documents(), cluster.admin(), cuts)
                 .addTo(router, documents::count);
         new BulkEndpoint(cluster.catalog(), cluster.documents(), cluster.admin(), cuts, meters)
                 .addTo(router, config.data().resolve("spill"));

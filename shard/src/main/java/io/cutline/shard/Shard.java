@@ -1,6 +1,7 @@
 package io.cutline.shard;
 
 import io.cutline.core.data.Mapping;
+import io.cutline.core.expr.value.ZoneEdition;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -24,7 +25,11 @@ public interface Shard extends AutoCloseable {
     long MOST_REWRITTEN_BYTES = 12 << 20;
 
     /** A log entry's place, and its leader's wall clock, by which tombstones expire alike on every replica. */
-    record Stamp(long logIndex, long term, long timeMillis) {}
+    record Stamp(long logIndex, long term, long timeMillis, ZoneEdition zones) {
+        public Stamp(long logIndex, long term, long timeMillis) {
+            this(logIndex, term, timeMillis, ZoneEdition.SHIPPED);
+        }
+    }
 
     /** Applies an entry's writes in order. A bad document fails alone. Throws only when this replica is unusable. */
     List<WriteResult> apply(Stamp stamp, Mapping mapping, List<Write> writes) throws IOException;

@@ -2,6 +2,7 @@ package io.cutline.shard;
 
 import io.cutline.core.data.Column;
 import io.cutline.core.wire.Added;
+import io.cutline.core.wire.Since;
 import io.cutline.core.wire.Tag;
 import java.util.List;
 import java.util.Optional;
@@ -23,13 +24,28 @@ public sealed interface Write {
         };
     }
 
+    /** The same, for a document that an import read in this round. It is refused once that has ended. With 0 it never is. */
+    default Write readInRound(int round) {
+        return switch (this) {
+            case Index index -> new Index(index.id(), index.source(), index.expected(), index.external(), round);
+            case Create create -> new Create(create.id(), create.source(), create.external(), round);
+            default -> this;
+        };
+    }
+
     /** Replaces the document, or adds it. */
     @Tag(0)
     record Index(
             String id,
             byte[] source,
             Optional<Expected> expected,
-            @Added(tag = 1) Optional<External> external) implements Write {
+            @Added(tag = 1) Optional<External> external,
+            @Since(8) @Added(tag = 2) int importRound)
+            implements Write {
+        public Index(String id, byte[] source, Optional<Expected> expected, Optional<External> external) {
+            this(id, source, expected, external, 0);
+        }
+
         public Index(String id, byte[] source, Optional<Expected> expected) {
             this(id, source, expected, Optional.empty());
         }
@@ -37,7 +53,16 @@ public sealed interface Write {
 
     /** Adds the document, unless one has this id. With an external version, a remembered delete stops it too. */
     @Tag(1)
-    record Create(String id, byte[] source, @Added(tag = 1) Optional<External> external) implements Write {
+    record Create(
+            String id,
+            byte[] source,
+            @Added(tag = 1) Optional<External> external,
+            @Since(8) @Added(tag = 2) int importRound)
+            implements Write {
+        public Create(String id, byte[] source, Optional<External> external) {
+            this(id, source, external, 0);
+        }
+
         public Create(String id, byte[] source) {
             this(id, source, Optional.empty());
         }

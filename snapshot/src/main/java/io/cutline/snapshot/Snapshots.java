@@ -146,7 +146,7 @@ public final class Snapshots {
                     Tally.NONE);
         }
         boolean isUp = parts.state().isUp(begun.maker()) || parts.currentState().isUp(begun.maker());
-        if (!isUp && !giveUp(repository, archive, snapshot)) {
+        if (!isUp && !settle(repository, archive, snapshot)) {
             return Summary.unfinished(
                     snapshot,
                     begun,
@@ -161,6 +161,9 @@ public final class Snapshots {
                         .exceptionally(_ -> Optional.of(Tally.NONE))
                         .join()
                 : Optional.empty();
+        if (isUp && tally.isEmpty()) {
+            settle(repository, archive, snapshot);
+        }
         return tally.map(so -> Summary.unfinished(snapshot, begun, Summary.State.IN_PROGRESS, "", so))
                 .orElse(Summary.unfinished(
                         snapshot,
@@ -170,10 +173,14 @@ public final class Snapshots {
                         Tally.NONE));
     }
 
-    /** A maker that is down may be only paused, so it is stopped before its snapshot is called a failure. False if it cannot be. */
-    private static boolean giveUp(Repository repository, Archive archive, SnapshotName snapshot) {
+    /** A maker that is down may be only paused, so its snapshot is called a failure only once that is agreed. False if it cannot be. */
+    private static boolean settle(Repository repository, Archive archive, SnapshotName snapshot) {
         try {
-            return !new RepositorySettings(repository).isReadOnly() && archive.giveUp(snapshot);
+            if (new RepositorySettings(repository).isReadOnly()) {
+                return false;
+            }
+            archive.settle(snapshot);
+            return true;
         } catch (IOException _) {
             // A repository that is full can still be listed.
             return false;

@@ -175,7 +175,7 @@ class ImportTest {
 
     @Test
     void whatAQueryDeletesWhileItsPageIsUnderWayStaysDeleted() throws IOException {
-        importAmidDeletes("erased", () -> {}).require();
+        importAmidDeletes("erased", true, () -> {}).require();
         assertThat(IntStream.range(0, 5)
                         .map(id -> copy.get("/erased/_doc/" + id).status()))
                 .containsExactly(200, 404, 200, 404, 200);
@@ -186,6 +186,7 @@ class ImportTest {
         String upsert = "{\"doc\": {\"v\": 100}, \"doc_as_upsert\": true}";
         Program run = importAmidDeletes(
                 "resent",
+                false,
                 () -> List.of(source, copy)
                         .forEach(side -> side.post("/resent/_update/1", upsert).require()));
 
@@ -200,6 +201,7 @@ class ImportTest {
         List<Integer> statuses = new CopyOnWriteArrayList<>();
         Program run = importAmidDeletes(
                 "recreated",
+                false,
                 () -> List.of(source, copy)
                         .forEach(side -> statuses.add(
                                 side.put("/recreated/_create/1", "{\"v\": 7}").status())));
@@ -228,23 +230,40 @@ class ImportTest {
         assertThat(run.exitCode()).isEqualTo(1);
     }
 
-    /** The deletion found nothing in the copy, so only the source can tell of it, and that is asked after the page is written. */
     @Test
-    void expectedToFailADocumentThatAQueryDeletedNeverShows() throws IOException {
+    void aDocumentThatAQueryDeletedNeverShows() throws IOException {
+        source.put("/revenant/_doc/40", "{\n}").require();
+        fill("revenant", 20);
+        Program.run(Map.of(), command("revenant", "--prepare")).require();
+        AtomicBoolean isFirstPage = new AtomicBoolean(true);
         List<Integer> statuses = new CopyOnWriteArrayList<>();
-        importAmidDeletes(
-                        "revenant",
-                        () -> statuses.add(copy.get("/revenant/_doc/3").status()))
+
+        Program run = importThrough("revenant", body -> {
+            if (body.contains("range") && isFirstPage.getAndSet(false)) {
+                List.of(3, 40)
+                        .forEach(id -> source.delete("/revenant/_doc/" + id).require());
+                deleteByQuery("revenant", "3", "40");
+            }
+            List.of(3, 40)
+                    .forEach(id -> statuses.add(copy.get("/revenant/_doc/" + id).status()));
+        });
+
+        assertThat(statuses).containsOnly(404);
+        assertThat(run.require()).contains("19 documents copied, 2 already there or deleted");
+    }
+
+    private void deleteByQuery(String index, String... ids) {
+        copy.post("/" + index + "/_delete_by_query", Json.write(Map.of("query", Map.of("ids", Map.of("values", ids)))))
                 .require();
-        assertThat(statuses).containsExactly(200);
     }
 
     /**
      * Documents 1 to 3 are deleted while their page is under way, and 2 is written again.
      *
+     * @param inBoth false if the query has yet to reach the copy, so that the import writes them
      * @param beforeTakingBack runs after the source has said which are gone, and before the import hears it
      */
-    private Program importAmidDeletes(String index, Runnable beforeTakingBack) throws IOException {
+    private Program importAmidDeletes(String index, boolean inBoth, Runnable beforeTakingBack) throws IOException {
         fill(index, 20);
         Program.run(Map.of(), command(index, "--prepare")).require();
         AtomicBoolean isFirstPage = new AtomicBoolean(true);
@@ -255,10 +274,9 @@ class ImportTest {
                 List.of(1, 2, 3)
                         .forEach(
                                 id -> source.delete("/" + index + "/_doc/" + id).require());
-                copy.post(
-                                "/" + index + "/_delete_by_query",
-                                "{\"query\": {\"ids\": {\"values\": [\"1\", \"2\", \"3\"]}}}")
-                        .require();
+                if (inBoth) {
+                    deleteByQuery(index, "1", "2", "3");
+                }
                 List.of(source, copy)
                         .forEach(side -> side.put("/" + index + "/_doc/2", "{\"v\": 100}")
                                 .require());

@@ -132,6 +132,27 @@ class WholeCopiesTest {
     }
 
     @Test
+    void aRestoreLeavesAnAliasToWhoeverTookItJustBefore() throws IOException {
+        send("PUT /old", "{'aliases': {'current': {}}}");
+        tool(cluster.node(0).http(), "backup", indices()).require();
+        empty();
+
+        try (var proxy = new Interceptor(rest, (request, node) -> {
+            if (request.startsWith("POST /_aliases")) {
+                send("PUT /rival", "{'aliases': {'current': {}}}");
+            }
+            return node.get();
+        })) {
+            assertThat(tool(proxy.address(), "restore", List.of()).require())
+                    .contains("did not get its alias current back");
+        }
+
+        assertThat(rest.get("/_alias/current").require().fieldNames())
+                .toIterable()
+                .containsExactly("rival");
+    }
+
+    @Test
     void theIndexOfARestoreThatHasStoppedAnswersNothing() throws IOException {
         send("PUT /half", "{}");
         send("PUT /half/_doc/1", "{'n': 'unfit'}");

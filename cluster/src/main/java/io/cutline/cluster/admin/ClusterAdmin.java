@@ -205,6 +205,13 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
     }
 
     @Override
+    public CompletableFuture<Void> addUnusedAliases(List<AliasChange> changes) {
+        Command unused = new Command.RequireUnused(
+                changes.stream().map(AliasChange::alias).distinct().toList());
+        return submitPlanned(_ -> new Command.Together(List.of(unused, new Command.ChangeAliases(changes))));
+    }
+
+    @Override
     public CompletableFuture<Void> changeViews(List<ViewChange> changes) {
         return run(() -> metadata.spreadToLeased(change(new Command.ChangeViews(changes)))
                 .get());
@@ -233,6 +240,14 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
                             ? ErrorCode.UNAVAILABLE.error("index [", index.name(), "] was deleted or replaced")
                             : coded;
                 });
+    }
+
+    @Override
+    public CompletableFuture<Integer> beginImportRound(IndexInfo index, int first) {
+        Function<HeldMappings, Command> begin =
+                held -> new Command.BeginImportRound(index.name(), first, held.revision());
+        return supply(() -> changeMapping(index.name(), Optional.of(index.uuid()), List.of(), begin))
+                .thenApply(changed -> changed.mapping().revision());
     }
 
     @Override

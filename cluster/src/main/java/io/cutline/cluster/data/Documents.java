@@ -57,9 +57,6 @@ public final class Documents {
 
     private static final Duration FORGET_EVERY = Duration.ofMinutes(1);
 
-    /** The {@code gc_deletes} that {@code cutline import} gives an index until its copy has ended. */
-    private static final Duration WHILE_IMPORTED = Duration.ofDays(3650);
-
     private final LeaderCall.Context context;
 
     /** A group, as a bulk found it. Bulks that found it otherwise do not share a call. */
@@ -170,7 +167,7 @@ public final class Documents {
         Map<UUID, List<Routed>> byGroup = new HashMap<>();
         long bytes = 0;
         for (int i = 0; i < writes.size(); i++) {
-            Routed routed = new Routed(i, index.shardOf(writes.get(i).id()), visibleToImport(index, writes.get(i)));
+            Routed routed = new Routed(i, index.shardOf(writes.get(i).id()), writes.get(i));
             bytes += WriteEntry.sizeOf(routed.write());
             byGroup.computeIfAbsent(index.groupOf(routed.shard()).id(), _ -> new ArrayList<>())
                     .add(routed);
@@ -184,13 +181,6 @@ public final class Documents {
         return forEachGroup(index, group -> send(bulk, group, byGroup.getOrDefault(group.id(), List.of())))
                 .whenComplete((_, _) -> bulk.visit().leave())
                 .thenApply(_ -> Arrays.asList(results));
-    }
-
-    /** An import takes back a document that still has the sequence number it gave it, and a noop would keep that number. */
-    private static Write visibleToImport(IndexInfo index, Write write) {
-        return write instanceof Write.Update update && index.mapping().keepDeletesMillis() == WHILE_IMPORTED.toMillis()
-                ? new Write.Update(update.id(), update.doc(), update.upsert(), update.expected(), false)
-                : write;
     }
 
     static WriteResult failed(Throwable failure) {

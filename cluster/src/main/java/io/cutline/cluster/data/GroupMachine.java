@@ -74,7 +74,7 @@ final class GroupMachine implements Machine, AutoCloseable {
         this.timeline = timeline;
         this.turns = memory.entries();
         this.recent = new RecentOutcomes(memory.outcomes());
-        this.refusals = new Refusals(folder, group.members().size() == 1);
+        this.refusals = new Refusals(folder);
         if (Files.exists(replaced) && !Files.exists(current)) {
             // A crash cut an install short between its two moves.
             Files.move(replaced, current, StandardCopyOption.ATOMIC_MOVE);
@@ -208,7 +208,7 @@ final class GroupMachine implements Machine, AutoCloseable {
                 byShard.computeIfAbsent(own.shard(), _ -> new ArrayList<>()).addAll(own.writes());
             }
         }
-        Shard.Stamp stamp = new Shard.Stamp(position.index(), position.term(), entry.timeMillis());
+        Shard.Stamp stamp = entry.stampAt(position);
         Map<Integer, Iterator<WriteResult>> results = new HashMap<>();
         Map<Refusals.Place, BitSet> refused = new HashMap<>();
         for (Map.Entry<Integer, List<Write>> writes : byShard.entrySet()) {

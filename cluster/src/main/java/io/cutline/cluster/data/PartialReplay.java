@@ -102,7 +102,7 @@ final class PartialReplay implements ClosedLog.Entries {
         if (position.index() <= heldIndex) {
             return;
         }
-        Shard.Stamp stamp = new Shard.Stamp(position.index(), position.term(), entry.timeMillis());
+        Shard.Stamp stamp = entry.stampAt(position);
         List<Write> logged = entry.parts().stream()
                 .flatMap(part -> part.shards().stream())
                 .filter(own -> own.shard() == number)
@@ -112,6 +112,8 @@ final class PartialReplay implements ClosedLog.Entries {
         List<Write> writes = IntStream.range(0, logged.size())
                 .filter(i -> !refused.get(i))
                 .mapToObj(logged::get)
+                // After a gap the mapping may be a later one, in which the round has ended.
+                .map(write -> mayLackFields ? write.readInRound(0) : write)
                 // The shard's pins and epochs went with its damaged segments.
                 .filter(write -> !(write instanceof Write.Renumber || write instanceof Write.Pinning))
                 .toList();
@@ -147,7 +149,9 @@ final class PartialReplay implements ClosedLog.Entries {
         long before = shard.maxSeqNo();
         boolean keepsItsNumber = last.least() == before && last.most() == before;
         applyAsMapped(
-                keepsItsNumber ? stamp : new Shard.Stamp(stamp.logIndex(), unseenTerm, stamp.timeMillis()),
+                keepsItsNumber
+                        ? stamp
+                        : new Shard.Stamp(stamp.logIndex(), unseenTerm, stamp.timeMillis(), stamp.zones()),
                 met ? withoutCondition(write) : write);
         if (shard.maxSeqNo() == before) {
             tookNoNumber(write);

@@ -32,7 +32,6 @@ final class Refusals {
     record Place(Position entry, int shard) {}
 
     private final Path folder;
-    private final boolean syncs;
 
     /** What an earlier run has noted, and a replay need not note again. */
     private final Map<Place, BitSet> earlier;
@@ -41,16 +40,15 @@ final class Refusals {
     private Path file;
     private boolean hasWarned;
 
-    /** @param syncs whether a note is durable before its refusal is answered */
-    Refusals(Path replica, boolean syncs) {
+    Refusals(Path replica) {
         this.folder = folderIn(replica);
-        this.syncs = syncs;
+
         earlier = readIn(replica);
         older = new CopyOnWriteArrayList<>(filesIn(folder));
         file = folder.resolve(UUID.randomUUID().toString());
     }
 
-    /** @param refused the positions among each place's writes */
+    /** Durably. It is given the positions among each place's writes. */
     void note(Map<Place, BitSet> refused) {
         StringBuilder lines = new StringBuilder();
         refused.forEach((place, writes) -> {
@@ -80,11 +78,9 @@ final class Refusals {
         }
         try (var out = new FileOutputStream(file.toFile(), true)) {
             out.write(lines.getBytes(StandardCharsets.ISO_8859_1));
-            if (syncs) {
-                out.getFD().sync();
-            }
+            out.getFD().sync();
         }
-        if (isNew && syncs) {
+        if (isNew) {
             Durable.syncFolder(folder);
             Durable.syncFolder(folder.getParent());
         }

@@ -1,6 +1,10 @@
 package io.cutline.cluster.data;
 
 import io.cutline.core.data.Mapping;
+import io.cutline.core.expr.value.ZoneEdition;
+import io.cutline.core.wire.Added;
+import io.cutline.core.wire.Since;
+import io.cutline.raft.recovery.Machine.Position;
 import io.cutline.shard.Shard;
 import io.cutline.shard.Write;
 import java.util.Collections;
@@ -16,8 +20,22 @@ import java.util.UUID;
  * @param timeMillis by the {@link TermClock}. Builds of format 7 and before gave their wall clock
  * @param mapping present where a sender knew fields that the group did not. In the log, so that every replica parses each
  *     document by the same mapping
+ * @param shippedZones false below wire level 8, where dates go by each JDK's zone rules
  */
-record WriteEntry(long timeMillis, Optional<Mapping> mapping, List<Part> parts) {
+record WriteEntry(
+        long timeMillis,
+        Optional<Mapping> mapping,
+        List<Part> parts,
+        @Since(8) @Added(tag = 0) boolean shippedZones) {
+    WriteEntry(long timeMillis, Optional<Mapping> mapping, List<Part> parts) {
+        this(timeMillis, mapping, parts, ZoneEdition.inForce() == ZoneEdition.SHIPPED);
+    }
+
+    Shard.Stamp stampAt(Position position) {
+        return new Shard.Stamp(
+                position.index(), position.term(), timeMillis, shippedZones ? ZoneEdition.SHIPPED : ZoneEdition.JDK);
+    }
+
     /** @param id the same in every attempt to send these writes, whichever others share an entry with them */
     record Part(UUID id, List<ShardWrites> shards) {}
 

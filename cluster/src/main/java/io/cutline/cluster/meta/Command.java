@@ -344,6 +344,32 @@ public sealed interface Command {
         }
     }
 
+    /** Takes back what a group's mapping has and the metadata has forgotten, by the rule by which groups merge mappings. */
+    @Since(8)
+    @Tag(28)
+    record RecallMapping(String index, UUID meant, Mapping held) implements Command {
+        @Override
+        public ClusterState applyTo(ClusterState state) {
+            state.requireNoOtherIndex(index, Optional.of(meant));
+            IndexInfo old = state.requireIndex(index);
+            Mapping mapping = old.mapping().including(held);
+            IndexRules.checkFields(mapping);
+            return TableName.requireDistinct(state.withIndex(old.withMapping(mapping)), Set.of(index));
+        }
+    }
+
+    /** See {@link Mapping#inNextImportRound}. */
+    @Since(8)
+    @Tag(27)
+    record BeginImportRound(String index, int first, int groupsRevision) implements Command {
+        @Override
+        public ClusterState applyTo(ClusterState state) {
+            IndexInfo old = state.requireIndex(index);
+            return state.withIndex(
+                    old.withMapping(revisedPast(groupsRevision, old.mapping()).inNextImportRound(first)));
+        }
+    }
+
     /** Makes all the changes or none. */
     @Tag(22)
     record ChangeAliases(List<AliasChange> changes) implements Command {

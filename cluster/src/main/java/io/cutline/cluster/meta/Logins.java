@@ -20,8 +20,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.LongFunction;
@@ -71,6 +73,11 @@ public final class Logins {
     private final Map<GroupInfo, Long> formerGroups = new HashMap<>();
 
     private ClusterState seen = ClusterState.EMPTY;
+
+    /** The last state before which a group may have come and gone unseen, and when this node heard it. */
+    private record Gap(long version, long nanos) {}
+
+    private volatile Optional<Gap> gap = Optional.empty();
     private boolean asking;
     private int firstGroup;
 
@@ -103,7 +110,20 @@ public final class Logins {
         seen.groups()
                 .filter(group -> group.started() && !present.contains(group))
                 .forEach(group -> formerGroups.put(group, now));
+        if (mayHaveMissedAGroup(seen, state)) {
+            gap = Optional.of(new Gap(state.version(), now));
+        }
         seen = state;
+    }
+
+    private static boolean mayHaveMissedAGroup(ClusterState before, ClusterState next) {
+        if (next.version() <= before.version() + 1) {
+            return false;
+        }
+        Map<UUID, Long> nextPlans =
+                before.groups().collect(Collectors.toMap(GroupInfo::id, group -> group.generation() + 1));
+        return !next.deleted().equals(before.deleted())
+                || next.groups().anyMatch(group -> group.generation() > nextPlans.getOrDefault(group.id(), 0L));
     }
 
     /** The newest that this node has heard of. */
@@ -201,6 +221,12 @@ public final class Logins {
         private final Set<String> heard = new HashSet<>();
         private final CompletableFuture<Void> done = spreadToWriters.apply(version);
 
+        /** Until then, some node may go by a group that this one knows nothing of. */
+        private final CompletableFuture<Void> beyondGap = gap.filter(
+                        last -> startNanos - last.nanos() <= REMEMBER_GROUPS_NANOS)
+                .map(last -> last.version() >= version ? done : spreadToWriters.apply(last.version()))
+                .orElseGet(() -> CompletableFuture.completedFuture(null));
+
         void askTheRest() {
             ask(unheard(), (node, known) -> {
                         if (known.version() >= version) {
@@ -220,7 +246,7 @@ public final class Logins {
             Duration lastWord = Lease.surelyLapsed(WORD_LASTS);
             boolean queriesWillHaveEnded = scheduler.nanoTime() - startNanos
                     >= Lease.surelyLapsed(Lease.LENGTH).minus(lastWord).toNanos();
-            if (queriesWillHaveEnded && everyQuorumKnows()) {
+            if (queriesWillHaveEnded && beyondGap.isDone() && everyQuorumKnows()) {
                 scheduler.schedule(lastWord, () -> done.complete(null));
             } else if (!done.isDone()) {
                 scheduler.schedule(RETRY_PAUSE, this::askTheRest);

@@ -44,6 +44,8 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -90,6 +92,33 @@ class GroupCopyTest {
         assertThat(apply(0, Mapping.EMPTY, wrongType)).isInstanceOf(WriteResult.Failed.class);
         checkpointAndRestart();
         assertThat(apply(0, Mapping.EMPTY, wrongType)).isInstanceOf(WriteResult.Failed.class);
+    }
+
+    @Test
+    void aRefusalIsSyncedInAGroupOfSeveralToo(@TempDir Path replica) throws IOException {
+        Path events = replica.resolve("syncs.jfr");
+        try (var voter = new GroupMachine(
+                        replica,
+                        GROUP.settledOn(List.of("a", "b", "c")),
+                        (path, shard) ->
+                                store.open(path, new ShardStore.Settings(new UUID(0, 3), 0, shard, 100), _ -> {}),
+                        timeline,
+                        memory);
+                var syncs = new Recording()) {
+            syncs.enable("jdk.FileForce").withoutThreshold();
+            syncs.start();
+            var part = new WriteEntry.Part(UUID.randomUUID(), onShard(put("{\"n\": \"text\"}")));
+
+            voter.apply(
+                    new Machine.Position(1, 0),
+                    Codec.of(WriteEntry.class).encode(new WriteEntry(0, Optional.of(NUMBERED), List.of(part))));
+
+            syncs.dump(events);
+        }
+        assertThat(RecordingFile.readAllEvents(events))
+                .filteredOn(event -> event.hasField("path"))
+                .map(event -> event.getString("path"))
+                .contains(replica.resolve("refusals").toString());
     }
 
     @Test

@@ -8,6 +8,7 @@ import io.cutline.core.access.Rights;
 import io.cutline.core.data.Mapping;
 import io.cutline.net.state.Catalog;
 import io.cutline.net.state.ClusterState;
+import io.cutline.net.state.GroupChange;
 import io.cutline.net.state.GroupInfo;
 import io.cutline.net.state.IndexInfo;
 import io.cutline.net.state.IndexSettings;
@@ -25,6 +26,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Six nodes, of which a, b and c hold the metadata. The user ana is deleted while some are cut off from it. */
 class LoginsTest {
@@ -125,6 +128,26 @@ class LoginsTest {
 
         assertThat(simulation.runUntil(deleteAna()::isDone, Duration.ofMinutes(2)))
                 .isTrue();
+        assertThat(awaited(logins.get("f").current())).isCompletedExceptionally();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void andOneThatWentOrMovedBeforeTheNodeThatTakesTheChangeStarted(boolean moved) {
+        start(List.of(List.of("d", "e", "f")));
+        cutOff("e", "f");
+        List.of("e", "f").forEach(node -> simulation.network().isolate(node, NODES.subList(0, 4)));
+        ClusterState before = states.get("a");
+        GroupInfo group = before.requireIndex("t").groups().getFirst();
+        ClusterState after = moved
+                ? before.withChanges(List.of(new GroupChange(group, group.settledOn(NODES.subList(0, 3))).asNewPlan()))
+                : new Command.DeleteIndex("t").applyTo(before).withoutIndex("t");
+        NODES.subList(0, 4).forEach(node -> states.put(node, after));
+        logins.get("a").see(after.withVersion(2));
+
+        assertThat(simulation.runUntil(deleteAna()::isDone, Duration.ofMinutes(2)))
+                .isTrue();
+
         assertThat(awaited(logins.get("f").current())).isCompletedExceptionally();
     }
 

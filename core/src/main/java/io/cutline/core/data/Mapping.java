@@ -5,9 +5,11 @@ import com.google.common.collect.Interners;
 import com.google.common.collect.Maps;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.wire.Added;
+import io.cutline.core.wire.Since;
 import io.cutline.core.wire.Tag;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -33,6 +35,7 @@ import java.util.stream.Stream;
  * @param revision counts the changes to anything but the fields
  * @param alwaysDynamic by the keys of {@code dynamic}: whether every earlier revision mapped or refused the new fields there
  * @param templates of which the first that applies types a new field. Empty if none have ever been given
+ * @param firstImportRound an import's write is refused if the import read its document before this revision. 0 if no import has said when it read
  */
 public record Mapping(
         List<Field> fields,
@@ -41,7 +44,8 @@ public record Mapping(
         @Added(tag = 3) long keepDeletesMillis,
         @Added(tag = 4) int revision,
         @Added(tag = 5) Map<String, Boolean> alwaysDynamic,
-        @Added(tag = 6) Optional<List<DynamicTemplate>> templates) {
+        @Added(tag = 6) Optional<List<DynamicTemplate>> templates,
+        @Since(8) @Added(tag = 7) int firstImportRound) {
     public static final Mapping EMPTY = new Mapping(List.of());
 
     public static final String ROOT = "";
@@ -53,6 +57,9 @@ public record Mapping(
     public static final int MAX_SUB_FIELDS = 4;
 
     public static final int MAX_NAME_LENGTH = 255;
+
+    /** The {@code gc_deletes} that {@code cutline import} gives an index until its copy has ended. */
+    public static final Duration WHILE_IMPORTED = Duration.ofDays(3650);
 
     /** What becomes of a field that is not mapped. */
     public enum Dynamic {
@@ -175,6 +182,17 @@ public record Mapping(
         alwaysDynamic = alwaysDynamic.isEmpty() ? Map.of() : Collections.unmodifiableMap(new TreeMap<>(alwaysDynamic));
     }
 
+    public Mapping(
+            List<Field> fields,
+            Map<String, Dynamic> dynamic,
+            String meta,
+            long keepDeletesMillis,
+            int revision,
+            Map<String, Boolean> alwaysDynamic,
+            Optional<List<DynamicTemplate>> templates) {
+        this(fields, dynamic, meta, keepDeletesMillis, revision, alwaysDynamic, templates, 0);
+    }
+
     /** Nothing is known of its earlier revisions. */
     public Mapping(
             List<Field> fields, Map<String, Dynamic> dynamic, String meta, long keepDeletesMillis, int revision) {
@@ -251,7 +269,14 @@ public record Mapping(
     /** For a new index, which has had no other. */
     public Mapping asFirst() {
         return new Mapping(
-                fields, dynamic, meta, keepDeletesMillis, revision, Maps.asMap(dynamic.keySet(), _ -> true), templates);
+                fields,
+                dynamic,
+                meta,
+                keepDeletesMillis,
+                revision,
+                Maps.asMap(dynamic.keySet(), _ -> true),
+                templates,
+                firstImportRound);
     }
 
     /** Whether a document may have a value at this dotted name, or below it, that is in no column. */
@@ -287,7 +312,9 @@ public record Mapping(
                 merged.add(added);
             }
         }
-        return new Mapping(merged, dynamic, meta, keepDeletesMillis, revision, alwaysDynamic, templates).checkObjects();
+        return new Mapping(
+                        merged, dynamic, meta, keepDeletesMillis, revision, alwaysDynamic, templates, firstImportRound)
+                .checkObjects();
     }
 
     /** This mapping with another's fields, and with whatever that says of unmapped fields and as {@code _meta}. */
@@ -298,16 +325,29 @@ public record Mapping(
     /** When it had so many fields, and these rules for the others. */
     public Mapping asItWas(int count, Map<String, Dynamic> dynamicThen, Map<String, Boolean> alwaysThen) {
         List<Field> first = fields.subList(0, Math.min(count, fields.size()));
-        return new Mapping(first, dynamicThen, meta, keepDeletesMillis, revision, alwaysThen, templates);
+        return new Mapping(
+                first, dynamicThen, meta, keepDeletesMillis, revision, alwaysThen, templates, firstImportRound);
     }
 
     public Mapping keepingDeletes(long millis) {
         return revised(EMPTY, millis);
     }
 
+    /** Whether an import that goes by rounds has begun and not ended. Never true below wire level 8. */
+    public boolean isBeingImported() {
+        return firstImportRound > 0 && keepDeletesMillis == WHILE_IMPORTED.toMillis();
+    }
+
+    /** Begins a round, whose number is the new revision, and ends those before {@code first}. */
+    public Mapping inNextImportRound(int first) {
+        int kept = Math.max(1, Math.max(first, firstImportRound));
+        return new Mapping(fields, dynamic, meta, keepDeletesMillis, revision + 1, alwaysDynamic, templates, kept);
+    }
+
     /** Nothing is known of the revisions in between. */
     public Mapping skippingTo(int laterRevision) {
-        return new Mapping(fields, dynamic, meta, keepDeletesMillis, laterRevision, Map.of(), templates);
+        return new Mapping(
+                fields, dynamic, meta, keepDeletesMillis, laterRevision, Map.of(), templates, firstImportRound);
     }
 
     /** What the other says of {@link #alwaysDynamic} overrules what is known. */
@@ -323,7 +363,9 @@ public record Mapping(
                 && newTemplates.equals(templates)
                 && millis == keepDeletesMillis;
         always.putAll(other.alwaysDynamic);
-        return same ? this : new Mapping(fields, objects, newMeta, millis, revision + 1, always, newTemplates);
+        return same
+                ? this
+                : new Mapping(fields, objects, newMeta, millis, revision + 1, always, newTemplates, firstImportRound);
     }
 
     /** Whether it can take a field of that name. */
@@ -365,7 +407,8 @@ public record Mapping(
                 later.keepDeletesMillis,
                 later.revision,
                 later.alwaysDynamic,
-                later.templates);
+                later.templates,
+                later.firstImportRound);
     }
 
     private static void refuseClash(Field known, Field added) {

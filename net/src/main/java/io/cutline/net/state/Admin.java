@@ -59,8 +59,14 @@ public interface Admin {
     /** Sets {@code gc_deletes}, where 0 unsets it. It holds for every write sent afterwards. */
     CompletableFuture<Void> keepDeletes(String index, long millis);
 
+    /** Gives the number of a new round of an import. By then no shard takes a document that was read in a round before {@code first}. */
+    CompletableFuture<Integer> beginImportRound(IndexInfo index, int first);
+
     /** Makes all the changes at once, or none. Completes when no node can go by the aliases as they were. */
     CompletableFuture<Void> changeAliases(List<AliasChange> changes);
+
+    /** Likewise, or fails with VERSION_CONFLICT if any index has one of those aliases' names. It needs wire level 8. */
+    CompletableFuture<Void> addUnusedAliases(List<AliasChange> changes);
 
     /** Likewise, for saved views. */
     CompletableFuture<Void> changeViews(List<ViewChange> changes);

@@ -28,6 +28,9 @@ import java.util.Optional;
 public final class AliasEndpoints {
     private static final String WRITE_INDEX = "is_write_index";
 
+    /** For {@code cutline restore}, which must not add its indices to an alias that another has made. */
+    private static final String IF_UNUSED = "if_unused";
+
     private final Catalog catalog;
     private final Admin admin;
     private final CutService cuts;
@@ -40,7 +43,7 @@ public final class AliasEndpoints {
 
     public void addTo(Router router) {
         Router users = router.forAnyUser().audited();
-        users.add("POST", "/_aliases", this::actions);
+        users.add("POST", "/_aliases", this::actions, IF_UNUSED);
         for (String path : List.of("/_aliases", "/_alias", "/_alias/{alias}", "/{index}/_alias")) {
             users.add("GET", path, this::list);
         }
@@ -91,7 +94,7 @@ public final class AliasEndpoints {
     }
 
     private Reply one(Request request, Optional<AliasWrites> kind) {
-        return change(List.of(allowed(request, kind, request.segment("index"), request.segment("alias"))));
+        return change(false, List.of(allowed(request, kind, request.segment("index"), request.segment("alias"))));
     }
 
     private Reply actions(Request request) {
@@ -115,7 +118,7 @@ public final class AliasEndpoints {
         if (changes.isEmpty()) {
             throw ErrorCode.BAD_REQUEST.error("[actions] must list an add or a remove");
         }
-        Reply reply = change(changes);
+        Reply reply = change(request.flag(IF_UNUSED), changes);
         if (request.body().length > AuditLog.MOST_BYTES_OF_A_MEMBER) {
             changes.stream()
                     .distinct()
@@ -133,8 +136,8 @@ public final class AliasEndpoints {
     }
 
     /** A query through an alias needs a cut from after its last change. Waiting for one here spares those that follow. */
-    private Reply change(List<AliasChange> changes) {
-        admin.changeAliases(changes).join();
+    private Reply change(boolean ifUnused, List<AliasChange> changes) {
+        (ifUnused ? admin.addUnusedAliases(changes) : admin.changeAliases(changes)).join();
         ClusterState state = catalog.state();
         cuts.awaitVisible(changes.stream()
                         .flatMap(change -> state.named(change.alias()).stream())

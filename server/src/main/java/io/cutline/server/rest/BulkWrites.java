@@ -29,6 +29,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Future;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /** Sends one bulk's items, all at once or a slice at a time. Each index gets a slice's writes in one call, and the calls run side by side. */
 final class BulkWrites {
@@ -42,6 +43,7 @@ final class BulkWrites {
     private final Request request;
     private final BulkRoom room;
     private final Predicate<String> mayCreate;
+    private final UnaryOperator<Write> inItsRound;
     private final Map<String, Part> parts = new HashMap<>();
     private final Map<UUID, Part> byIndex = new LinkedHashMap<>();
 
@@ -59,6 +61,7 @@ final class BulkWrites {
         this.request = request;
         this.room = room;
         mayCreate = WriteTargets.creationsOf(creating);
+        inItsRound = ImportRounds.of(request);
     }
 
     /** From now on, {@link #writeItem} gives null for a write that would keep later slices waiting for its new field. */
@@ -82,7 +85,7 @@ final class BulkWrites {
                 case BulkItem.Valid(var _, String index, Write write) -> {
                     Part part = parts.computeIfAbsent(index, this::partFor);
                     used.add(part);
-                    part.writes.add(write);
+                    part.writes.add(inItsRound.apply(write));
                 }
                 case BulkItem.Invalid _ -> errors = true;
             }

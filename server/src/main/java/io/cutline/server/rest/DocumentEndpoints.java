@@ -93,6 +93,7 @@ public final class DocumentEndpoints {
         params.addAll(List.of(
                 REFRESH,
                 RestoreKey.NAME,
+                ImportRounds.NAME,
                 Conditions.IF_SEQ_NO,
                 Conditions.IF_TERM,
                 Conditions.VERSION,
@@ -111,8 +112,11 @@ public final class DocumentEndpoints {
 
     private Reply write(Action action, Request request) {
         boolean refresh = Refresh.isAskedFor(request);
-        Write write = action.toWrite(
-                Optional.ofNullable(request.segment("id")), request.body(), Conditions.of(action, request::param));
+        Write write = ImportRounds.of(request)
+                .apply(action.toWrite(
+                        Optional.ofNullable(request.segment("id")),
+                        request.body(),
+                        Conditions.of(action, request::param)));
         IndexInfo index = targets.withNewFields(
                         request,
                         targets.resolve(request, request.segment("index"), _ -> WriteTargets.createsIndex(write)),

@@ -7,6 +7,8 @@ import io.cutline.cluster.meta.KnownIndices;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.access.Right;
+import io.cutline.core.data.Mapping;
+import io.cutline.core.wire.WireLevel;
 import io.cutline.cut.named.NamedCuts;
 import io.cutline.net.state.Admin;
 import io.cutline.net.state.Catalog;
@@ -155,6 +157,10 @@ public final class IndexEndpoints {
                 .ifPresent(replicas ->
                         admin.setReplicas(index.name(), replicas, forced).join());
         keepDeletes.ifPresent(millis -> admin.keepDeletes(index.name(), millis).join());
+        if (keepDeletes.orElse(0) == Mapping.WHILE_IMPORTED.toMillis() && WireLevel.allows(8)) {
+            int round = admin.beginImportRound(index, 0).join();
+            return Reply.of(200, Json.object().put("acknowledged", true).put(ImportRounds.NAME, round));
+        }
         return Reply.acknowledged();
     }
 

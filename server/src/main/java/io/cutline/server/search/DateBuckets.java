@@ -7,6 +7,7 @@ import io.cutline.core.data.FieldType;
 import io.cutline.core.data.Interval;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.value.Zone;
+import io.cutline.core.expr.value.ZoneEdition;
 import io.cutline.core.expr.value.Zones;
 import io.cutline.server.rest.TimeValue;
 import java.io.IOException;
@@ -159,7 +160,7 @@ record DateBuckets(
     private Zone zone() {
         return rules().isFixedOffset()
                 ? Zone.UTC
-                : Zones.ofSetting(dates.text().zone().getId());
+                : Zones.ofSetting(ZoneEdition.named(dates.text().zone()).getId());
     }
 
     /** What is taken from a time before it is rounded, and added afterwards. */

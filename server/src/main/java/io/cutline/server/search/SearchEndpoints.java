@@ -7,13 +7,17 @@ import io.cutline.cluster.data.Documents;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.cut.CutService;
+import io.cutline.net.state.Admin;
 import io.cutline.net.state.Catalog;
+import io.cutline.net.state.ClusterState;
+import io.cutline.net.state.IndexInfo;
 import io.cutline.server.http.Harmless;
 import io.cutline.server.http.Json;
 import io.cutline.server.http.Reply;
 import io.cutline.server.http.Request;
 import io.cutline.server.http.RequestSession;
 import io.cutline.server.http.Router;
+import io.cutline.server.rest.ImportRounds;
 import io.cutline.server.rest.Refresh;
 import io.cutline.server.rest.TimeValue;
 import io.cutline.sql.Sessions;
@@ -21,10 +25,13 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -56,9 +63,11 @@ public final class SearchEndpoints {
     private final Catalog catalog;
     private final Sessions sessions;
     private final Documents documents;
+    private final Admin admin;
     private final CutService cuts;
 
-    public SearchEndpoints(Catalog catalog, Sessions sessions, Documents documents, CutService cuts) {
+    public SearchEndpoints(Catalog catalog, Sessions sessions, Documents documents, Admin admin, CutService cuts) {
+        this.admin = admin;
         this.catalog = catalog;
         this.sessions = sessions;
         this.documents = documents;
@@ -291,14 +300,28 @@ public final class SearchEndpoints {
         }
     }
 
+    /** @param seen the indices that an earlier attempt has dealt with */
+    private void outwaitImports(Reading reading, Targets targets, Set<UUID> seen) {
+        ClusterState state = catalog.surelyLeased().join();
+        for (IndexInfo target : targets.indices()) {
+            IndexInfo index = state.index(target.name()).orElse(target);
+            if (index.mapping().isBeingImported() && seen.add(index.uuid())) {
+                reading.await(ImportRounds.end(admin, index), Duration.ofMillis(50));
+                reading.set("cutline.freshness", "latest");
+            }
+        }
+    }
+
     private Reply delete(Request request) {
         boolean refresh = Refresh.isAskedFor(request);
         ObjectNode body = bodyWith(DeleteByQuery.PARAMS, request);
+        Set<UUID> seen = new HashSet<>();
         return Reading.of(catalog, cuts, sessions, request, reading -> {
             preferThePresent(reading, request);
             Targets targets = targets(reading, request);
             DeleteByQuery deletion =
                     reading.compute(() -> new DeleteByQuery(reading, targets, body, documents, request.caller()));
+            outwaitImports(reading, targets, seen);
             deletion.run();
             ObjectNode report = deletion.report();
             if (refresh && !Refresh.await(cuts, targets.indices()).isEmpty()) {

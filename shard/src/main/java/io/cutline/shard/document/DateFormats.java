@@ -63,7 +63,7 @@ final class DateFormats {
     /** Each gives null, or throws, if the text is not of its form. */
     private final List<Function<String, Instant>> formats = new ArrayList<>();
 
-    private final List<DateTimeFormatter> formatters = new ArrayList<>();
+    private final List<DateReader> readers = new ArrayList<>();
 
     DateFormats(String names) {
         for (String name : names.split("\\|\\|", -1)) {
@@ -82,7 +82,7 @@ final class DateFormats {
             case "date_optional_time", "date_optional_time_nanos", "iso8601", "rfc3339_lenient" -> {
                 add(iso);
                 DateTimeFormatter withoutDay = pattern("uuuu[-M]");
-                formatters.add(withoutDay);
+                readers.add(new DateReader(withoutDay));
                 formats.add(
                         text -> WITHOUT_DAY.matcher(text).matches() ? DateParts.instant(withoutDay.parse(text)) : null);
             }
@@ -91,13 +91,13 @@ final class DateFormats {
     }
 
     /** All but those that count from 1970. */
-    List<DateTimeFormatter> formatters() {
-        return formatters;
+    List<DateReader> readers() {
+        return readers;
     }
 
     private void add(DateTimeFormatter formatter) {
-        formatters.add(formatter);
-        formats.add(text -> DateParts.instant(formatter.parse(text)));
+        readers.add(new DateReader(formatter));
+        formats.add(readers.getLast()::read);
     }
 
     /** A point or a comma may come before the fraction, and the zone may have a name. */

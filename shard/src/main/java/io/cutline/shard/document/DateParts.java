@@ -5,10 +5,12 @@ import static java.time.temporal.ChronoField.DAY_OF_WEEK;
 import static java.time.temporal.ChronoField.MONTH_OF_YEAR;
 import static java.time.temporal.ChronoField.YEAR;
 
+import io.cutline.core.expr.value.ZoneEdition;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoField;
 import java.time.temporal.IsoFields;
@@ -33,9 +35,20 @@ final class DateParts {
 
     /** Null if some part would be dropped, such as minutes without an hour. Throws DateTimeException if there is no year. */
     static Instant instant(TemporalAccessor parts) {
-        if (parts.isSupported(ChronoField.INSTANT_SECONDS)) {
-            return Instant.from(parts);
+        ZoneId named = Objects.requireNonNullElse(parts.query(TemporalQueries.zone()), ZoneOffset.UTC);
+        if (!ZoneEdition.named(named).equals(named)) {
+            return null;
         }
+        ZoneId zone =
+                named instanceof ZoneOffset ? named : ZoneEdition.current().of(named);
+        // The format has gone by the JDK's rules.
+        boolean isResolved = parts.isSupported(ChronoField.INSTANT_SECONDS)
+                && (zone.equals(named) || parts.isSupported(ChronoField.OFFSET_SECONDS));
+        return isResolved ? Instant.from(parts) : instantIn(zone, parts);
+    }
+
+    /** The same, whatever zone the parts have. */
+    static Instant instantIn(ZoneId zone, TemporalAccessor parts) {
         LocalDate date = parts.query(TemporalQueries.localDate());
         LocalTime time = parts.query(TemporalQueries.localTime());
         LocalDateTime start = LocalDateTime.of(
@@ -47,8 +60,7 @@ final class DateParts {
                 }
             }
         }
-        return start.atZone(Objects.requireNonNullElse(parts.query(TemporalQueries.zone()), ZoneOffset.UTC))
-                .toInstant();
+        return start.atZone(zone).toInstant();
     }
 
     private static LocalDate firstDay(TemporalAccessor parts) {

@@ -1,16 +1,21 @@
 package io.cutline.shard.document;
 
+import io.cutline.core.expr.value.ZoneEdition;
 import java.math.BigDecimal;
 import java.text.ParsePosition;
 import java.time.DateTimeException;
 import java.time.Instant;
+import java.time.OffsetDateTime;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoField;
 import java.time.temporal.ChronoUnit;
 import java.time.temporal.TemporalAccessor;
+import java.time.temporal.TemporalField;
 import java.time.temporal.TemporalQueries;
+import java.time.temporal.TemporalQuery;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -30,10 +35,11 @@ public final class DateText {
     public DateText(String format, ZoneId zone) {
         this.formats = format.equals(USUAL_FORMAT) ? DateFormats.DEFAULT : new DateFormats(format);
         this.names = List.of(format.replace("strict_", "").split("\\|\\|", -1));
-        this.zone = zone;
+        this.zone = ZoneEdition.current().of(zone);
         this.printer = printerOf(names.getFirst());
     }
 
+    /** With the rules of its {@link ZoneEdition}. */
     public ZoneId zone() {
         return zone;
     }
@@ -41,13 +47,19 @@ public final class DateText {
     /** @param roundUp whether the parts of the time of day that the text leaves out are the last, and not the first */
     public Optional<Instant> parse(String text, boolean roundUp) {
         return formats.parse(text).map(inUtc -> {
-            for (DateTimeFormatter formatter : formats.formatters()) {
+            for (DateReader reader : formats.readers()) {
                 ParsePosition position = new ParsePosition(0);
-                TemporalAccessor given = formatter.parseUnresolved(text, position);
-                if (given != null && position.getIndex() == text.length() && reads(formatter, text, inUtc)) {
-                    ZoneId own = Objects.requireNonNullElse(given.query(TemporalQueries.zone()), zone);
-                    Instant start = DateParts.instant(formatter.withZone(own).parse(text));
-                    return roundUp ? endOf(start.atZone(own), given).minusNanos(1) : start;
+                TemporalAccessor given = reader.formatter().parseUnresolved(text, position);
+                if (given != null && position.getIndex() == text.length() && reads(reader, text, inUtc)) {
+                    ZoneId sent = given.query(TemporalQueries.zone());
+                    ZoneId own = Objects.requireNonNullElse(sent, ZoneEdition.named(zone));
+                    Instant start =
+                            DateParts.instant(reader.formatter().withZone(own).parse(text));
+                    // They differ for an abbreviation, whose clocks never change.
+                    ZonedDateTime time = sent == null || start.equals(inUtc)
+                            ? start.atZone(ZoneEdition.current().of(own))
+                            : inUtc.atZone(ZoneOffset.UTC);
+                    return roundUp ? endOf(time, given).minusNanos(1) : time.toInstant();
                 }
             }
             return roundUp && !text.contains(".")
@@ -56,9 +68,9 @@ public final class DateText {
         });
     }
 
-    private static boolean reads(DateTimeFormatter formatter, String text, Instant expected) {
+    private static boolean reads(DateReader reader, String text, Instant expected) {
         try {
-            return expected.equals(DateParts.instant(formatter.parse(text)));
+            return expected.equals(reader.read(text));
         } catch (DateTimeException | ArithmeticException _) {
             return false;
         }
@@ -102,11 +114,35 @@ public final class DateText {
             case "date_time_no_millis" -> printing("uuuu-MM-dd'T'HH:mm:ssXXX");
             case "date_time", "date_optional_time", "date_optional_time_nanos", "iso8601", "rfc3339_lenient" ->
                 printing("uuuu-MM-dd'T'HH:mm:ss.SSSXXX");
-            default -> formats.formatters().getFirst().withZone(zone)::format;
+            default -> printing(formats.readers().getFirst().formatter());
         };
     }
 
     private Function<Instant, String> printing(String pattern) {
-        return DateTimeFormatter.ofPattern(pattern, Locale.ROOT).withZone(zone)::format;
+        return printing(DateTimeFormatter.ofPattern(pattern, Locale.ROOT));
+    }
+
+    private Function<Instant, String> printing(DateTimeFormatter formatter) {
+        ZoneId named = ZoneEdition.named(zone);
+        return instant -> formatter.format(new Shown(OffsetDateTime.ofInstant(instant, zone), named));
+    }
+
+    /** A time whose offset is the edition's, in a zone as the client calls it. */
+    private record Shown(OffsetDateTime time, ZoneId named) implements TemporalAccessor {
+        @Override
+        public boolean isSupported(TemporalField field) {
+            return time.isSupported(field);
+        }
+
+        @Override
+        public long getLong(TemporalField field) {
+            return time.getLong(field);
+        }
+
+        @Override
+        public <R> R query(TemporalQuery<R> query) {
+            boolean asksForZone = query.equals(TemporalQueries.zoneId()) || query.equals(TemporalQueries.zone());
+            return asksForZone ? time.atZoneSameInstant(named).query(query) : time.query(query);
+        }
     }
 }

@@ -8,6 +8,7 @@ import io.cutline.core.data.FieldOption;
 import io.cutline.core.data.FieldType;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.data.Type;
+import io.cutline.core.expr.value.ZoneEdition;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -62,7 +63,8 @@ final class FieldValues {
     /** The same field with {@code "coerce": true}, which tells a malformed value from one that would only lose something. Or null. */
     private final FieldValues withLoss;
 
-    private final Object nullValue;
+    /** A date's may name a region. Empty if a null is missing. */
+    private final Map<ZoneEdition, Object> nullValues;
 
     FieldValues(Mapping.Field field) {
         this.field = field;
@@ -78,7 +80,7 @@ final class FieldValues {
         formats =
                 field.has(FieldOption.FORMAT) ? new DateFormats(field.options().get(FieldOption.FORMAT)) : null;
         withLoss = ignoresMalformed && coerces && !mayLose ? with(FieldOption.COERCE_WITH_LOSS) : null;
-        nullValue = field.has(FieldOption.NULL_VALUE) ? readNullValue() : null;
+        nullValues = field.has(FieldOption.NULL_VALUE) ? readNullValues() : Map.of();
     }
 
     private FieldValues with(FieldOption option) {
@@ -87,9 +89,21 @@ final class FieldValues {
         return new FieldValues(new Mapping.Field(field.name(), field.type(), options));
     }
 
+    private Map<ZoneEdition, Object> readNullValues() {
+        Map<ZoneEdition, Object> values = new EnumMap<>(ZoneEdition.class);
+        values.computeIfAbsent(ZoneEdition.JDK, edition -> edition.call(this::readNullValue));
+        try {
+            values.computeIfAbsent(ZoneEdition.SHIPPED, edition -> edition.call(this::readNullValue));
+        } catch (CutlineException _) {
+            // An earlier build may have mapped a date that is ambiguous.
+        }
+        values.computeIfAbsent(ZoneEdition.SHIPPED, _ -> values.get(ZoneEdition.JDK));
+        return values;
+    }
+
     private Object readNullValue() {
         if (!coerces && field.has(FieldOption.EMPTY_TAKES_NULL_VALUE)) {
-            return with(FieldOption.COERCE).nullValue;
+            return with(FieldOption.COERCE).readNullValue();
         }
         String object = "{\"\":" + field.options().get(FieldOption.NULL_VALUE) + "}";
         return Json.readObject(object.getBytes(StandardCharsets.UTF_8), json -> {
@@ -131,7 +145,8 @@ final class FieldValues {
         JsonToken token = json.currentToken();
         if (token == JsonToken.VALUE_NULL
                 || (emptyIsNull && token == JsonToken.VALUE_STRING && json.getTextLength() == 0)) {
-            return nullValue;
+            // They are null while they are being read.
+            return nullValues == null ? null : nullValues.get(ZoneEdition.current());
         }
         if (token == JsonToken.START_ARRAY) {
             throw foundArray();
@@ -203,7 +218,7 @@ final class FieldValues {
             }
             default -> {}
         }
-        return into.kind(position) != Cells.NONE || (nullValue == null && Scalars.spells(json, from, to, "null"));
+        return into.kind(position) != Cells.NONE || (nullValues.isEmpty() && Scalars.spells(json, from, to, "null"));
     }
 
     private static boolean needsAll64Bits(JsonParser json) throws IOException {

@@ -25,6 +25,7 @@ final class ElementLists {
     private static final int LEAST_BYTES_PER_VALUE = 6;
 
     private final List<Mapping.Field> fields;
+    private final MappingHistory history;
 
     /** Null if no field is nested. */
     private final ElementValues values;
@@ -44,7 +45,8 @@ final class ElementLists {
         }
     }
 
-    ElementLists(Mapping mapping) {
+    ElementLists(Mapping mapping, MappingHistory history) {
+        this.history = history;
         fields = mapping.fields();
         List<Mapping.Field> nested = fields.stream()
                 .filter(field -> field.type() == FieldType.NESTED
@@ -74,11 +76,15 @@ final class ElementLists {
     void of(Document document, BiConsumer<String, BytesRef> visitor) {
         if (values != null) {
             Map<String, Filling> lists = new LinkedHashMap<>();
-            values.read(
-                    BytesRef.deepCopyOf(document.source()).bytes,
-                    (name, element, value) ->
-                            lists.computeIfAbsent(name, _ -> new Filling()).add(element, value));
-            lists.forEach((name, filled) -> visitor.accept(name, filled.list.get()));
+            history.zonesAt(document.seqNo())
+                    .call(() -> {
+                        values.read(
+                                BytesRef.deepCopyOf(document.source()).bytes,
+                                (name, element, value) -> lists.computeIfAbsent(name, _ -> new Filling())
+                                        .add(element, value));
+                        return lists;
+                    })
+                    .forEach((name, filled) -> visitor.accept(name, filled.list.get()));
         }
     }
 }

@@ -137,8 +137,8 @@ final class ElementReader {
         }
         if (sources == null) {
             sources = elements.documents().sources();
-            parser = elements.inTurn(ElementValues.readerOf(field));
+            parser = ElementValues.readerOf(field);
         }
-        parsed = parser.apply(sources.of(row)).iterator();
+        parsed = elements.documents().parse(row, sources.of(row), parser).iterator();
     }
 }

@@ -4,6 +4,7 @@ import io.cutline.core.data.Column;
 import io.cutline.core.data.FieldOption;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.data.Type;
+import io.cutline.core.expr.value.ZoneEdition;
 import io.cutline.core.wire.Codec;
 import java.util.Arrays;
 import java.util.Base64;
@@ -22,6 +23,8 @@ import org.apache.lucene.index.IndexReader;
  * For each field, the sequence number from which a shard's rows were parsed for it, and as what. Earlier rows have the field
  * only in their sources, as all have under another type. To know too little of this costs time and changes no answer, since
  * every row's source gives the same value.
+ *
+ * <p>It also says by which {@link ZoneEdition} each row's source is read. That follows from the log, and must never be forgotten.
  */
 public final class MappingHistory {
     private static final Codec<Column> COLUMN = Codec.of(Column.class);
@@ -31,13 +34,20 @@ public final class MappingHistory {
     /** In place of a sequence number, for a field that no row was parsed for. */
     private static final long NEVER = -1;
 
+    /** In place of the first number with shipped zone rules. */
+    public static final long NOT_YET = Long.MAX_VALUE;
+
     /**
      * As text for a commit.
      *
      * @param columns one string for all the shards of an index
      */
-    public record Encoded(String columns, String fromSeqNos) {
+    public record Encoded(String columns, String fromSeqNos, long shippedZonesFrom) {
         public static final Encoded EMPTY = new Encoded("", "");
+
+        public Encoded(String columns, String fromSeqNos) {
+            this(columns, fromSeqNos, NOT_YET);
+        }
     }
 
     /** @param fromSeqNos by position among the columns. Never changed */
@@ -61,6 +71,7 @@ public final class MappingHistory {
     private final Map<String, DocValuesType> kinds = new HashMap<>();
 
     private volatile Parsed parsed;
+    private volatile long shippedZonesFrom = NOT_YET;
     private volatile Mapping mapping = Mapping.EMPTY;
 
     private MappingHistory(ColumnDigests columns, long[] fromSeqNos) {
@@ -73,9 +84,11 @@ public final class MappingHistory {
     }
 
     public static MappingHistory decode(Encoded encoded) {
-        return new MappingHistory(
+        MappingHistory history = new MappingHistory(
                 ColumnDigests.decode(encoded.columns()),
                 encoded.fromSeqNos().lines().mapToLong(Long::parseLong).toArray());
+        history.shippedZonesFrom = encoded.shippedZonesFrom();
+        return history;
     }
 
     /**
@@ -128,6 +141,17 @@ public final class MappingHistory {
         mapping = next;
     }
 
+    /** Rows go by the shipped rules from {@code seqNo} on, unless earlier ones do. Only as for {@link #change}. */
+    public void shipZonesFrom(long seqNo) {
+        if (shippedZonesFrom == NOT_YET) {
+            shippedZonesFrom = seqNo;
+        }
+    }
+
+    public ZoneEdition zonesAt(long seqNo) {
+        return seqNo < shippedZonesFrom ? ZoneEdition.JDK : ZoneEdition.SHIPPED;
+    }
+
     /** An array, or a field that an older build has turned from a number into a string, or the like, stays in the sources. */
     private boolean canStore(Mapping.Field field) {
         DocValuesType kind = SegmentLayout.kindOf(field.type());
@@ -154,6 +178,7 @@ public final class MappingHistory {
                 now.columns().encoded(),
                 Arrays.stream(now.fromSeqNos())
                         .mapToObj(from -> Long.toString(from <= maxSeqNo ? from : NEVER))
-                        .collect(Collectors.joining("\n")));
+                        .collect(Collectors.joining("\n")),
+                shippedZonesFrom <= maxSeqNo + 1 ? shippedZonesFrom : NOT_YET);
     }
 }

@@ -135,7 +135,7 @@ public abstract sealed class Part implements ColumnSource permits Segment, Memta
         if (rows[0] >= earlier) {
             return readStoredText(column.name(), rows, count, into, offset, admits);
         }
-        Function<byte[], Object> reader = readerOf(column);
+        Function<byte[], Object> reader = DocumentParser.readerOf(column);
         Sources sources = sourcesFor(column);
         int read = 0;
         for (; read < count && rows[read] < earlier; read++) {
@@ -144,7 +144,7 @@ public abstract sealed class Part implements ColumnSource permits Segment, Memta
             if (!admits.test(source.length)) {
                 return read;
             }
-            into[offset + read] = reader.apply(source);
+            into[offset + read] = parse(rows[read], source, reader);
             if (into[offset + read] instanceof SqlArray array) {
                 // Short elements take far more than their text. The row is kept even if it fills the batch.
                 var _ = admits.test(
@@ -165,17 +165,11 @@ public abstract sealed class Part implements ColumnSource permits Segment, Memta
                         admits);
     }
 
-    private Function<byte[], Object> readerOf(Column column) {
-        return inTurn(DocumentParser.readerOf(column));
-    }
-
-    /** The same parser, within the node's memory for parsing. */
-    final <T> Function<byte[], T> inTurn(Function<byte[], T> reader) {
-        return source -> {
-            try (Turns.Turn _ = cache.parsing().take(MEMORY_PER_PARSED_BYTE * source.length)) {
-                return reader.apply(source);
-            }
-        };
+    /** Reads a row's source as its write did, within the node's memory for parsing. */
+    final <T> T parse(int row, byte[] source, Function<byte[], T> reader) {
+        try (Turns.Turn _ = cache.parsing().take(MEMORY_PER_PARSED_BYTE * source.length)) {
+            return history.zonesAt(seqNo(row)).call(() -> reader.apply(source));
+        }
     }
 
     abstract int readStoredText(String column, int[] rows, int count, Object[] into, int offset, IntPredicate admits)
@@ -220,10 +214,10 @@ public abstract sealed class Part implements ColumnSource permits Segment, Memta
 
     private boolean loadFromSources(Column column, int rows, Codes.Builder into) throws IOException {
         if (into.size() < rows) {
-            Function<byte[], Object> reader = readerOf(column);
+            Function<byte[], Object> reader = DocumentParser.readerOf(column);
             Sources sources = sourcesFor(column);
             for (int row = into.size(); row < rows; row++) {
-                if (!into.addValue(reader.apply(sources.of(row)))) {
+                if (!into.addValue(parse(row, sources.of(row), reader))) {
                     return false;
                 }
             }

@@ -126,7 +126,7 @@ public final class SegmentLayout {
         this.names =
                 mapping.fields().stream().map(field -> nameOf(field.name())).toList();
         cellsByPosition = names.stream().map(this::cell).toList();
-        elementLists = new ElementLists(mapping);
+        elementLists = new ElementLists(mapping, history);
         for (int position = 0; position < storedFrom.length; position++) {
             Mapping.Field field = mapping.fields().get(position);
             if (field.has(FieldOption.NESTING)) {

@@ -45,7 +45,9 @@ record CommitData(
                 data.get("side_table"),
                 data.getOrDefault("wishes", ""),
                 new MappingHistory.Encoded(
-                        data.getOrDefault("parsed_columns", ""), data.getOrDefault("parsed_from", "")),
+                        data.getOrDefault("parsed_columns", ""),
+                        data.getOrDefault("parsed_from", ""),
+                        Long.parseLong(data.getOrDefault("shipped_zones_from", Long.toString(MappingHistory.NOT_YET)))),
                 data.getOrDefault("numberings", ""),
                 pinsIn(data));
     }
@@ -78,6 +80,7 @@ record CommitData(
                 Map.entry("side_table_floor", Long.toString(sideTableFloor)),
                 Map.entry("side_table", sideTable),
                 Map.entry("wishes", warmSet),
+                Map.entry("shipped_zones_from", Long.toString(mappingHistory.shippedZonesFrom())),
                 Map.entry("parsed_columns", mappingHistory.columns()),
                 Map.entry("parsed_from", mappingHistory.fromSeqNos()));
     }

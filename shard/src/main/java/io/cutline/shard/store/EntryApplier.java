@@ -2,6 +2,7 @@ package io.cutline.shard.store;
 
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.expr.value.ZoneEdition;
 import io.cutline.core.memory.Turns;
 import io.cutline.shard.Shard;
 import io.cutline.shard.Version;
@@ -32,6 +33,7 @@ final class EntryApplier {
 
     private final View view;
     private final DocumentParser parser;
+    private final ZoneEdition zones;
     private final long term;
     private final Turns.Turn turn;
     private final Turns reads;
@@ -39,9 +41,17 @@ final class EntryApplier {
     private long rewrittenBytes;
 
     /** @param turn grows with what the updates rewrite, which the entry's own size does not tell */
-    EntryApplier(View view, DocumentParser parser, Progress before, Shard.Stamp stamp, Turns.Turn turn, Turns reads) {
+    EntryApplier(
+            View view,
+            DocumentParser parser,
+            ZoneEdition zones,
+            Progress before,
+            Shard.Stamp stamp,
+            Turns.Turn turn,
+            Turns reads) {
         this.view = view;
         this.parser = parser;
+        this.zones = zones;
         this.term = stamp.term();
         this.turn = turn;
         this.reads = reads;
@@ -62,6 +72,7 @@ final class EntryApplier {
             Newest old = view.newest(write.id(), progress);
             return switch (write) {
                 case Write.Index index -> {
+                    requireRound(index.id(), index.importRound());
                     check(index.id(), old, index.expected());
                     yield put(index.id(), old, index.source(), numberAfter(index.id(), old, index.external()));
                 }
@@ -92,6 +103,10 @@ final class EntryApplier {
         }
     }
 
+    private <T> T parsing(Supplier<T> work) {
+        return zones.call(() -> failingAlone(work));
+    }
+
     private static String shortened(String reason) {
         return reason.codePointCount(0, reason.length()) <= LONGEST_REASON
                 ? reason
@@ -108,7 +123,14 @@ final class EntryApplier {
         return new WriteResult.Unchanged(new Version(progress.maxSeqNo(), term, 0));
     }
 
+    private void requireRound(String id, int round) {
+        if (round > 0 && round < parser.mapping().firstImportRound()) {
+            throw ErrorCode.CUT_DOES_NOT_COVER.error("[", id, "]: a query may have deleted it since it was read");
+        }
+    }
+
     private WriteResult create(Write.Create create, Newest old) {
+        requireRound(create.id(), create.importRound());
         if (old instanceof Newest.Row) {
             throw conflict(
                     create.id(),
@@ -125,7 +147,7 @@ final class EntryApplier {
     private WriteResult update(Write.Update update, Function<byte[], Patch> reading, Newest old) throws IOException {
         long keyBytes = Patch.bytesOfKeys(update.doc());
         turn.growTo(keyBytes);
-        Patch patch = failingAlone(() -> reading.apply(update.doc()));
+        Patch patch = parsing(() -> reading.apply(update.doc()));
         if (!(old instanceof Newest.Row) && update.upsert().isEmpty()) {
             throw ErrorCode.DOCUMENT_MISSING.error("[", update.id(), "]: document missing");
         }
@@ -152,9 +174,10 @@ final class EntryApplier {
                 + bytesOfCopies(size + update.doc().length));
         byte[] before = narrow != null ? narrow : row.part().source(row.row(), reads);
         rewrittenBytes += before.length;
-        Patch.Result patched = failingAlone(() -> patch.applyTo(before));
-        Cells cells = failingAlone(() -> parser.parsePatched(patched.source(), update.doc()));
-        return patched.changed() || !update.detectNoop()
+        Patch.Result patched = parsing(() -> patch.applyTo(before));
+        Cells cells = parsing(() -> parser.parsePatched(patched.source(), update.doc()));
+        // An import takes back a document that still has the number it gave it, and a noop would keep that.
+        return patched.changed() || !update.detectNoop() || parser.mapping().isBeingImported()
                 ? put(update.id(), old, cells, number)
                 : new WriteResult.Unchanged(old.version());
     }
@@ -185,7 +208,7 @@ final class EntryApplier {
 
     private WriteResult put(String id, Newest old, byte[] source, long number) {
         turn.growTo(bytesOfCopies(source.length));
-        return put(id, old, failingAlone(() -> parser.cellsOf(source)), number);
+        return put(id, old, parsing(() -> parser.cellsOf(source)), number);
     }
 
     private WriteResult put(String id, Newest old, Cells cells, long number) {

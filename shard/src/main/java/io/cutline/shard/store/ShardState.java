@@ -1,6 +1,7 @@
 package io.cutline.shard.store;
 
 import io.cutline.core.data.Mapping;
+import io.cutline.core.expr.value.ZoneEdition;
 import io.cutline.core.memory.Turns;
 import io.cutline.shard.DeletedId;
 import io.cutline.shard.Lookup;
@@ -100,7 +101,11 @@ final class ShardState {
             history.change(parser.mapping(), progress.maxSeqNo() + 1);
         }
         lastMapping = mapping;
-        EntryApplier applier = new EntryApplier(view, parser, progress, stamp, turn, reads);
+        if (stamp.zones() == ZoneEdition.SHIPPED) {
+            history.shipZonesFrom(progress.maxSeqNo() + 1);
+        }
+        ZoneEdition zones = history.zonesAt(progress.maxSeqNo() + 1);
+        EntryApplier applier = new EntryApplier(view, parser, zones, progress, stamp, turn, reads);
         long wideBefore = view.openMemtable().wideBytes();
         List<WriteResult> results = new ArrayList<>(writes.size());
         try {

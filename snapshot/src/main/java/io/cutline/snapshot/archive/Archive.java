@@ -140,21 +140,34 @@ public final class Archive {
      * @return what was recorded, which is a failure if the snapshot has been given up
      */
     public Ended end(SnapshotName snapshot, Ended proposed) throws IOException {
-        Ended ended = proposed;
-        if (proposed.failure().isEmpty() && !Flag.SUCCEEDING.raiseAlone(store, snapshot)) {
-            ended = Ended.failed(
-                    proposed.endMillis(),
-                    "it was given up while the node that was making it was down",
-                    proposed.tally());
+        String key = folderOf(snapshot.id()) + ENDED;
+        if (proposed.failure().isPresent()) {
+            write(key, Records.seal(Ended.class, proposed));
+            return proposed;
         }
-        write(folderOf(snapshot.id()) + ENDED, Records.seal(Ended.class, ended));
-        Flag.SUCCEEDING.lower(store, snapshot);
+        Flags flags = new Flags(store, snapshot);
+        write(flags.proposalKey(), Records.seal(Ended.class, proposed));
+        Ended agreed = flags.agree(true)
+                ? proposed
+                : Ended.failed(
+                        proposed.endMillis(),
+                        "it was given up while the node that was making it was down",
+                        proposed.tally());
+        Ended ended = ended(snapshot).orElse(agreed);
+        write(key, Records.seal(Ended.class, ended));
+        flags.lower();
         return ended;
     }
 
-    /** True if the snapshot will never be a success, unless it is found to have {@link #ended} right after this call. */
-    public boolean giveUp(SnapshotName snapshot) throws IOException {
-        return Flag.GIVEN_UP.raiseAlone(store, snapshot);
+    /** For a snapshot whose maker may be dead. It will never be a success, unless it is found to have {@link #ended} after this call. */
+    public void settle(SnapshotName snapshot) throws IOException {
+        Flags flags = new Flags(store, snapshot);
+        Optional<byte[]> success = flags.agree(false) ? read(flags.proposalKey()) : Optional.empty();
+        if (ended(snapshot).isPresent()) {
+            flags.lower();
+        } else if (success.isPresent()) {
+            write(folderOf(snapshot.id()) + ENDED, success.get());
+        }
     }
 
     /** Throws unless each piece is there, and of its size. It reads none. */

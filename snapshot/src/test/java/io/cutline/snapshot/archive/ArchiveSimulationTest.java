@@ -172,8 +172,8 @@ class ArchiveSimulationTest {
                     new Archive(new MemoryStore(blobs, () -> {
                         if (left.getAndDecrement() == 0) {
                             for (SnapshotName snapshot : observer.list()) {
-                                if (observer.giveUp(snapshot)
-                                        && observer.ended(snapshot).isEmpty()) {
+                                observer.settle(snapshot);
+                                if (observer.ended(snapshot).isEmpty()) {
                                     failures.add(snapshot);
                                 }
                             }
@@ -188,6 +188,38 @@ class ArchiveSimulationTest {
             }
         }
         assertThat(failures).hasSizeBetween(5, 25);
+    }
+
+    @Test
+    void aMakerThatDiesAtAnyStepLeavesAnOutcomeThatNeverChanges() throws IOException {
+        random = new SplittableRandom(1);
+        List<Boolean> finishedByAnother = new ArrayList<>();
+        for (int step = 0; step < 40; step++) {
+            blobs.clear();
+            AtomicInteger left = new AtomicInteger(step);
+            List<Boolean> successes = new ArrayList<>();
+            make(
+                    new Archive(new MemoryStore(blobs, () -> {
+                        for (SnapshotName snapshot :
+                                left.getAndDecrement() <= 0 ? observer.list() : List.<SnapshotName>of()) {
+                            boolean hadEnded = observer.ended(snapshot).isPresent();
+                            observer.settle(snapshot);
+                            successes.add(isSuccess(snapshot));
+                            finishedByAnother.add(!hadEnded && successes.getLast());
+                            observer.sweep(List::of);
+                        }
+                    })),
+                    "paused");
+            successes.add(isSuccess(observer.list().getFirst()));
+            assertThat(successes).as("step %d", step).containsOnly(successes.getFirst());
+        }
+        assertThat(finishedByAnother).contains(true);
+    }
+
+    private boolean isSuccess(SnapshotName snapshot) throws IOException {
+        return observer.ended(snapshot)
+                .filter(ended -> ended.failure().isEmpty())
+                .isPresent();
     }
 
     private void make(Archive archive, String name) throws IOException {

@@ -5,6 +5,7 @@ import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.value.Zone;
+import io.cutline.core.expr.value.ZoneEdition;
 import io.cutline.core.memory.ChildPool;
 import io.cutline.core.memory.Memory;
 import io.cutline.core.memory.MemoryAccount;
@@ -177,7 +178,8 @@ final class Compiler {
     private Planned plan(Shape shape, ClusterState state, CancellationToken watch) {
         // A plan for the aliases and fields of a named cut must not displace that for today's. No zone has an empty
         // name.
-        String key = held.isAtNamedCut() ? "0:" + shape.key() : shape.key();
+        // Nor may one outlast the rules by which its constants were worked out.
+        String key = (held.isAtNamedCut() ? "0:" : "") + ZoneEdition.inForce() + shape.key();
         // It looks again when its turn comes, since many connections send a new query at once.
         Supplier<Compiled> planning =
                 () -> cached(key, shape.zone(), state).orElseGet(() -> planAndKeep(key, shape, state));

@@ -59,6 +59,8 @@ final class Effects implements UnaryOperator<Batch> {
     }
 
     private Boolean cancel(long processId) {
+        // The statement may have run for long before it gave this row.
+        watch.await(host.caller().catchUp().get());
         if (listings == null) {
             listings = watch.await(host.everywhere().list(host.caller(), 0));
         }

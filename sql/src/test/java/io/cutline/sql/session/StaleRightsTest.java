@@ -2,9 +2,13 @@ package io.cutline.sql.session;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cutline.core.ErrorCode;
 import io.cutline.core.access.Audit;
 import io.cutline.core.access.Caller;
 import io.cutline.core.access.Rights;
+import io.cutline.core.data.Batch;
+import io.cutline.core.data.Type;
+import io.cutline.core.data.Vector;
 import io.cutline.sql.Accounts;
 import io.cutline.sql.Result;
 import io.cutline.sql.Session;
@@ -23,6 +27,9 @@ class StaleRightsTest {
             .open(Map.of(), new Caller("ann", () -> known, () -> true, Map::of, this::catchUp, Audit.NONE));
 
     private CompletableFuture<Void> catchUp() {
+        if (node.cutOff) {
+            return CompletableFuture.failedFuture(ErrorCode.UNAVAILABLE.error("it cannot tell who may log in"));
+        }
         known = acknowledged;
         return CompletableFuture.completedFuture(null);
     }
@@ -45,6 +52,16 @@ class StaleRightsTest {
             rows.suspend();
             acknowledged = Rights.NONE;
             assertThatThrownBy(rows::next).hasMessageContaining("lacks the read right");
+        }
+    }
+
+    @Test
+    void aCancellationAsksAgainAfterItsStatementHasRun() {
+        node.firstRows = new Batch(1, List.of(Vector.of(Type.INTEGER, List.of(7L))));
+        node.whileRunning = () -> node.cutOff = true;
+
+        try (Result rows = run("SELECT pg_cancel_backend(employees) FROM suppliers")) {
+            assertThatThrownBy(rows::next).hasMessageContaining("cannot tell who may log in");
         }
     }
 

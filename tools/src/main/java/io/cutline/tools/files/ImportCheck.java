@@ -31,11 +31,9 @@ final class ImportCheck {
     private static final int IDS_IN_A_QUERY = 100_000;
     private static final int CONFLICT = 409;
 
-    /** Below this wire level, some node may confirm an update and leave the document's sequence number as it was. */
-    private static final int NO_NOOPS_SINCE = 8;
-
     private final OpenSearchIndex source;
     private final Supplier<Gateways> copy;
+    private final ImportRound round;
     private final int pageSize;
     private final int parallel;
     private final boolean versionsCompare;
@@ -55,7 +53,14 @@ final class ImportCheck {
         }
     }
 
-    ImportCheck(OpenSearchIndex source, Supplier<Gateways> copy, int pageSize, int parallel, boolean versionsCompare) {
+    ImportCheck(
+            OpenSearchIndex source,
+            Supplier<Gateways> copy,
+            ImportRound round,
+            int pageSize,
+            int parallel,
+            boolean versionsCompare) {
+        this.round = round;
         this.source = source;
         this.copy = copy;
         this.pageSize = pageSize;
@@ -84,7 +89,8 @@ final class ImportCheck {
                 .flatMap(List::stream)
                 .toList();
         Set<String> unsure = ConcurrentHashMap.newKeySet();
-        if (!moved.isEmpty() && copy.get().throughAny(RemoteIndex::wireLevel) >= NO_NOOPS_SINCE) {
+        // Without rounds, a node may confirm an update and leave the sequence number as it was.
+        if (round.number() > 0) {
             // What it writes may be outdated in its turn.
             for (int look = 0; look < LOOKS; look++) {
                 moved = batches(moved)
@@ -128,13 +134,14 @@ final class ImportCheck {
                         .<Runnable>map(id -> () -> delete(here.get(id)))
                         .toList()));
         // Only now: a writer's create may have been refused here for the import's own document, until that was deleted.
+        int readIn = round.number();
         return newest(here.keySet(), true).values().stream()
                 .filter(there -> takenBack.containsKey(there.id()) || !isSame(there, here.get(there.id())))
                 .gather(Gatherers.mapConcurrent(parallel, there -> {
                     touched.add(there.id());
-                    return replace(here.get(there.id()), there);
+                    return replace(here.get(there.id()), there, readIn);
                 }))
-                .flatMap(Optional::stream)
+                .flatMap(List::stream)
                 .toList();
     }
 
@@ -148,37 +155,58 @@ final class ImportCheck {
 
     private void delete(JsonNode found) {
         String id = found.path("_id").asText();
-        write("DELETE", id, ifUnchanged(found), "")
+        outcomeOf(write("DELETE", id, ifUnchanged(found), ""))
                 .ifPresent(reply -> takenBack.put(id, reply.required("_version").asLong()));
     }
 
     /** Writes over the import's own document or tombstone, and over nothing that a writer has sent since. */
-    private Optional<SentPages.Sent> replace(JsonNode found, Row.Document there) {
-        Long tombstone = takenBack.get(there.id());
-        String condition = ifUnchanged(found);
-        if (versionsCompare || tombstone != null) {
-            // A tombstone meets no sequence number, but any write over it raises its version.
-            condition = "version_type=external&version="
-                    + (versionsCompare ? there.version().orElseThrow() : tombstone + 1);
-        }
-        return write("PUT", there.id(), condition, there.source()).map(reply -> {
-            takenBack.remove(there.id());
-            return SentPages.Sent.of(there, reply.required("_seq_no").asLong());
+    private List<SentPages.Sent> replace(JsonNode found, Row.Document read, int readIn) {
+        List<SentPages.Sent> written = new ArrayList<>();
+        round.write(readIn, List.of(read), (unlessGone, binding) -> {
+            for (Row.Document there : unlessGone) {
+                RestClient.Response reply =
+                        write("PUT", there.id(), binding.apply(ifOwn(found, there)), there.source());
+                if (reply.status() == CONFLICT && ImportRound.hadEnded(reply.body())) {
+                    return List.of(there.id());
+                }
+                outcomeOf(reply).ifPresent(outcome -> {
+                    takenBack.remove(there.id());
+                    written.add(
+                            SentPages.Sent.of(there, outcome.required("_seq_no").asLong()));
+                });
+            }
+            return List.of();
         });
+        return written;
+    }
+
+    private String ifOwn(JsonNode found, Row.Document there) {
+        Long tombstone = takenBack.get(there.id());
+        if (!versionsCompare && tombstone == null) {
+            return ifUnchanged(found);
+        }
+        // A tombstone meets no sequence number, but any write over it raises its version.
+        return "?version_type=external&version="
+                + (versionsCompare ? there.version().orElseThrow() : tombstone + 1);
     }
 
     private static String ifUnchanged(JsonNode found) {
-        return "if_seq_no=%s&if_primary_term=%s".formatted(found.required("_seq_no"), found.required("_primary_term"));
+        return "?if_seq_no=%s&if_primary_term=%s".formatted(found.required("_seq_no"), found.required("_primary_term"));
     }
 
     /** Empty if the condition was not met, or the document does not fit. */
-    private Optional<JsonNode> write(String method, String id, String condition, String body) {
+    private static Optional<JsonNode> outcomeOf(RestClient.Response reply) {
+        return Optional.of(reply).filter(RestClient.Response::ok).map(RestClient.Response::json);
+    }
+
+    private RestClient.Response write(String method, String id, String condition, String body) {
         return copy.get().throughAny(index -> {
             RestClient.Response reply =
-                    index.rest().send(method, index.path() + "/_doc/" + RemoteIndex.escape(id) + "?" + condition, body);
-            return reply.status() == CONFLICT || Importer.ROW_AT_FAULT.contains(reply.status())
-                    ? Optional.empty()
-                    : Optional.of(reply.require());
+                    index.rest().send(method, index.path() + "/_doc/" + RemoteIndex.escape(id) + condition, body);
+            if (reply.status() != CONFLICT && !Importer.ROW_AT_FAULT.contains(reply.status())) {
+                reply.require();
+            }
+            return reply;
         });
     }
 

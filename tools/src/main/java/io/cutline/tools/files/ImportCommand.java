@@ -1,5 +1,6 @@
 package io.cutline.tools.files;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutline.tools.client.Json;
 import io.cutline.tools.client.Router;
@@ -17,8 +18,10 @@ import java.util.Queue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Visibility;
@@ -106,6 +109,7 @@ public final class ImportCommand implements Callable<Integer> {
 
     private OpenSearchIndex source;
     private Gateways copy;
+    private ImportRound round;
 
     @Override
     public Integer call() throws IOException {
@@ -119,7 +123,9 @@ public final class ImportCommand implements Callable<Integer> {
             create();
         }
         // Before anything is read: from now on a delete stops whatever older state of its document is on the way.
-        keepDeletes(copy, UNTIL_IT_ENDS);
+        round = new ImportRound(
+                source,
+                () -> keepDeletes(copy, UNTIL_IT_ENDS).path("import_round").asInt());
         if (prepareOnly) {
             System.out.println("Let your writers write to OpenSearch and then to " + copy.name()
                     + ". Then run this again, without --prepare.");
@@ -131,11 +137,12 @@ public final class ImportCommand implements Callable<Integer> {
         var unchecked = new SentPages(file.resolveSibling(file.getFileName() + ".sent"));
         ImportProgress progress = begin(file, description, unchecked);
         try (Router router = new Router(copy.nodes())) {
-            var check = new ImportCheck(source, () -> copy.upFirst(router), pageSize, parallel, externalVersions);
+            var check =
+                    new ImportCheck(source, () -> copy.upFirst(router), round, pageSize, parallel, externalVersions);
             copyAll(
                     progress,
                     unchecked,
-                    new PageWriter(() -> importer(router), check, unchecked, description.mappings(), rounded),
+                    new PageWriter(() -> importer(router), round, check, unchecked, description.mappings(), rounded),
                     check);
             boolean agree = haveTheSameIds(router, check, description, progress.state())
                     && progress.state().differing() == 0;
@@ -159,11 +166,8 @@ public final class ImportCommand implements Callable<Integer> {
                 bad -> System.err.println("rejected " + bad.reason()));
     }
 
-    private static void keepDeletes(Gateways nodes, String time) {
-        nodes.throughAny(index -> {
-            index.putSettings(Collections.singletonMap("gc_deletes", time));
-            return index;
-        });
+    private static JsonNode keepDeletes(Gateways nodes, String time) {
+        return nodes.throughAny(index -> index.putSettings(Collections.singletonMap("gc_deletes", time)));
     }
 
     /** But for those that were rejected. Each of the source's was sent, so equal counts at rest show that the copy has no others. */
@@ -202,7 +206,7 @@ public final class ImportCommand implements Callable<Integer> {
         var bar = new ProgressBar(total);
         AtomicLong read = new AtomicLong();
         List<Range> ranges = ranges();
-        read(ranges, positions(0, ranges.size() - source.shards()), (page, _) -> {
+        read(ranges, positions(0, ranges.size() - source.shards()), () -> 0, (page, _, _) -> {
             page.documents().forEach(document -> mapping.observe(document.source()));
             bar.show(Math.min(total, read.addAndGet(page.documents().size())));
             return true;
@@ -224,11 +228,13 @@ public final class ImportCommand implements Callable<Integer> {
 
     private ImportProgress begin(Path file, RemoteIndex.Description description, SentPages unchecked)
             throws IOException {
-        String between = "%s %s %s"
+        // What was written without rounds must not be taken back once there are some.
+        String between = "%s %s %s%s"
                 .formatted(
                         source.settings().path("uuid").asText(),
                         description.settings().path("uuid").asText(),
-                        externalVersions ? "replace" : "create");
+                        externalVersions ? "replace" : "create",
+                        round.number() > 0 ? "" : " without rounds");
         source.refresh();
         var found = ImportProgress.find(file, between);
         System.out.println(found.map(state -> "Going on after %,d documents".formatted(state.read()))
@@ -259,8 +265,8 @@ public final class ImportCommand implements Callable<Integer> {
             throws IOException {
         long total = source.count();
         var bar = new ProgressBar(total);
-        PageTaker save = (page, range) -> {
-            long rejected = writer.write(page);
+        PageTaker save = (page, range, readIn) -> {
+            long rejected = writer.write(page, readIn);
             progress.advance(
                     range, page.documents().getLast().line(), page.documents().size(), rejected);
             bar.show(Math.min(total, progress.state().read()));
@@ -272,7 +278,7 @@ public final class ImportCommand implements Callable<Integer> {
             while (!waiting.isEmpty()) {
                 // A document that changed before its range was read has moved to the end of its shard.
                 source.refresh();
-                read(progress.state().ranges(), waiting, save);
+                read(progress.state().ranges(), waiting, round::number, save);
                 progress.addDifferences(check.settle(unchecked.read()));
                 unchecked.clear();
             }
@@ -292,20 +298,22 @@ public final class ImportCommand implements Callable<Integer> {
 
     private interface PageTaker {
         /** False if it wants no more for now. */
-        boolean take(OpenSearchIndex.Page page, int positionOfRange);
+        boolean take(OpenSearchIndex.Page page, int positionOfRange, int readInRound);
     }
 
     /** Gives each page that is not empty. One range's pages come in order. A range that was not read to its end is left waiting. */
-    private void read(List<Range> ranges, Queue<Integer> waiting, PageTaker taker) {
+    private void read(List<Range> ranges, Queue<Integer> waiting, IntSupplier roundNow, PageTaker taker) {
         AtomicBoolean stop = new AtomicBoolean();
         Threads.runAll(Collections.nCopies(parallel, () -> {
             try {
                 for (Integer next = waiting.poll(); next != null; next = waiting.poll()) {
                     int position = next;
+                    AtomicInteger readIn = new AtomicInteger(roundNow.getAsInt());
                     source.read(ranges.get(position), pageSize, page -> {
-                        if (!page.documents().isEmpty() && !taker.take(page, position)) {
+                        if (!page.documents().isEmpty() && !taker.take(page, position, readIn.get())) {
                             stop.set(true);
                         }
+                        readIn.set(roundNow.getAsInt());
                         return !stop.get();
                     });
                     if (stop.get()) {

@@ -55,6 +55,7 @@ final class Importer {
     private volatile boolean failed;
     private UnaryOperator<String> binding = UnaryOperator.identity();
     private ObjLongConsumer<Row.Document> onApplied = (_, _) -> {};
+    private Consumer<String> onLate = _ -> {};
 
     /** @param present rows that were in the index before they were first sent */
     record Tally(long saved, long present, long rejected) {}
@@ -85,6 +86,12 @@ final class Importer {
     /** @param onApplied is told each row that this has certainly written, with its sequence number */
     Importer telling(ObjLongConsumer<Row.Document> onApplied) {
         this.onApplied = onApplied;
+        return this;
+    }
+
+    /** @param onLate is told the id of each row whose {@link ImportRound} had ended */
+    Importer passingLate(Consumer<String> onLate) {
+        this.onLate = onLate;
         return this;
     }
 
@@ -221,6 +228,9 @@ final class Importer {
             case Outcome.Refused(int status, String reason) -> {
                 if (PASSING.contains(status)) {
                     return false;
+                } else if (status == CONFLICT && ImportRound.hadEnded(reason)) {
+                    onLate.accept(row.id());
+                    return true;
                 } else if (status == CONFLICT) {
                     return settleConflict(row, node, inDoubt.contains(row));
                 } else if (!ROW_AT_FAULT.contains(status)) {

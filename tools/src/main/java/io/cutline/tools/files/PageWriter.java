@@ -11,6 +11,7 @@ import java.util.function.Supplier;
 /** Writes the pages of an import, and leaves a note of each for the check that follows. Thread-safe. */
 final class PageWriter {
     private final Supplier<Importer> importers;
+    private final ImportRound round;
     private final ImportCheck check;
     private final SentPages unchecked;
 
@@ -22,11 +23,13 @@ final class PageWriter {
 
     PageWriter(
             Supplier<Importer> importers,
+            ImportRound round,
             ImportCheck check,
             SentPages unchecked,
             JsonNode mappings,
             List<String> rounded) {
         this.importers = importers;
+        this.round = round;
         this.check = check;
         this.unchecked = unchecked;
         fineTimes = RemoteIndex.fieldsOf(mappings);
@@ -35,15 +38,24 @@ final class PageWriter {
     }
 
     /** Gives the number of documents that were rejected. */
-    long write(OpenSearchIndex.Page page) {
+    long write(OpenSearchIndex.Page page, int readIn) {
+        AtomicLong rejected = new AtomicLong();
+        passedOver.addAndGet(round.write(readIn, page.documents(), (documents, binding) -> {
+            List<String> late = new ArrayList<>();
+            rejected.addAndGet(
+                    send(page, documents, importers.get().boundBy(binding).passingLate(late::add)));
+            return late;
+        }));
+        return rejected.get();
+    }
+
+    private long send(OpenSearchIndex.Page page, List<Row.Document> documents, Importer importer) {
         List<Row.Document> fitting =
-                page.documents().stream().filter(this::keepsItsDigits).toList();
+                documents.stream().filter(this::keepsItsDigits).toList();
         List<SentPages.Sent> written = new ArrayList<>();
         Importer.Tally tally;
         try {
-            tally = importers
-                    .get()
-                    .telling((document, seqNo) -> written.add(SentPages.Sent.of(document, seqNo)))
+            tally = importer.telling((document, seqNo) -> written.add(SentPages.Sent.of(document, seqNo)))
                     .send(fitting);
         } finally {
             unchecked.add(new SentPages.Page(page.range(), page.documents().size(), written, List.of()));
@@ -53,7 +65,7 @@ final class PageWriter {
         if (written.size() + tally.rejected() < fitting.size()) {
             unchecked.add(new SentPages.Page(page.range(), page.documents().size(), List.of(), check.doubted(fitting)));
         }
-        return tally.rejected() + page.documents().size() - fitting.size();
+        return tally.rejected() + documents.size() - fitting.size();
     }
 
     private boolean keepsItsDigits(Row.Document document) {

@@ -111,8 +111,8 @@ record RemoteIndex(RestClient rest, String name) {
         return true;
     }
 
-    void putSettings(Map<String, String> settings) {
-        rest.put(path() + "/_settings", Json.write(settings)).require();
+    JsonNode putSettings(Map<String, String> settings) {
+        return rest.put(path() + "/_settings", Json.write(settings)).require();
     }
 
     void putMapping(JsonNode mappings) {

@@ -6,6 +6,7 @@ import io.cutline.tools.client.Json;
 import io.cutline.tools.client.RestClient;
 import io.cutline.tools.client.Router;
 import java.io.IOException;
+import java.net.HttpURLConnection;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.HashSet;
@@ -26,6 +27,9 @@ import picocli.CommandLine.Parameters;
         description =
                 "Creates the indices of a backup, which must not exist, fills them, and reads them back to compare.")
 public final class RestoreCommand implements Callable<Integer> {
+    private static final int IF_UNUSED_SINCE = 8;
+    private static final String IN_USE = "that name is in use";
+
     @Parameters(index = "0", paramLabel = "DIR", description = "A folder that backup made.")
     Path dir;
 
@@ -95,9 +99,11 @@ public final class RestoreCommand implements Callable<Integer> {
     private Optional<String> add(String alias, ArrayNode additions) {
         RestClient rest = options.node().rest();
         if (rest.get("/" + RemoteIndex.escape(alias) + "/_alias").refusal().isEmpty()) {
-            return Optional.of("that name is in use");
+            return Optional.of(IN_USE);
         }
-        return rest.post("/_aliases", Json.write(Map.of("actions", additions))).refusal();
+        String condition = new RemoteIndex(rest, alias).wireLevel() >= IF_UNUSED_SINCE ? "?if_unused=true" : "";
+        RestClient.Response reply = rest.post("/_aliases" + condition, Json.write(Map.of("actions", additions)));
+        return reply.status() == HttpURLConnection.HTTP_CONFLICT ? Optional.of(IN_USE) : reply.refusal();
     }
 
     private List<Manifest.Index> chosen(Manifest manifest) {

@@ -5,6 +5,7 @@ import static io.cutline.core.expr.value.Intervals.SECOND;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Interval;
+import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -18,7 +19,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Finds a time zone by any of the names that PostgreSQL takes. The rules of the regions are the JDK's. */
+/** Finds a time zone by any of the names that PostgreSQL takes. The rules of the regions are those of the {@link ZoneEdition} in force. */
 public final class Zones {
     private static final int MAX_NAME_LENGTH = 255;
     private static final Pattern HOURS = Pattern.compile(" *+[-+]?(?:\\d++\\.?+\\d*+|\\.\\d++)");
@@ -59,7 +60,9 @@ public final class Zones {
                         words[i], new Zone(words[i], ZoneOffset.of(words[0]).getTotalSeconds()));
             }
         }
-        ZoneId.getAvailableZoneIds().forEach(id -> REGIONS.put(id.toUpperCase(Locale.ROOT), id));
+        ZoneId.getAvailableZoneIds().stream()
+                .filter(id -> !id.startsWith(ShippedZoneRules.PREFIX))
+                .forEach(id -> REGIONS.put(id.toUpperCase(Locale.ROOT), id));
         ALIASES.keySet().forEach(id -> REGIONS.put(id, id));
     }
 
@@ -81,6 +84,11 @@ public final class Zones {
     /** The zone of {@code AT TIME ZONE}, or of a timestamp's text: an abbreviation, a region or a POSIX zone. */
     public static Zone named(String name) {
         return find(name).orElseThrow(() -> missing(name));
+    }
+
+    public static Optional<ZoneOffset> offsetOf(String abbreviation) {
+        return Optional.ofNullable(ABBREVIATIONS.get(abbreviation))
+                .map(zone -> ZoneOffset.ofTotalSeconds((int) zone.offsetSeconds(0)));
     }
 
     public static Optional<Zone> find(String name) {
@@ -120,14 +128,30 @@ public final class Zones {
             return Optional.empty();
         }
         String id = REGIONS.get(name.substring(name.startsWith(":") ? 1 : 0).toUpperCase(Locale.ROOT));
-        return id == null ? PosixZone.parse(name) : Optional.of(USED_REGIONS.computeIfAbsent(id, Zones::region));
+        return id == null
+                ? PosixZone.parse(name)
+                : Optional.ofNullable(USED_REGIONS.computeIfAbsent(id, Zones::region));
     }
 
+    /** Null for one that only a newer JDK has. A session may keep its zone while the edition changes. */
     private static Zone region(String id) {
-        ZoneRules rules = ZoneId.of(id, ALIASES).getRules();
-        return rules.isFixedOffset()
-                ? new Zone(id, rules.getOffset(Instant.EPOCH).getTotalSeconds())
-                : new Zone(id, new RegionOffsets(rules));
+        ZoneId named = ZoneId.of(id, ALIASES);
+        ZoneRules rules;
+        try {
+            rules = ZoneEdition.SHIPPED.of(named).getRules();
+        } catch (DateTimeException _) {
+            return null;
+        }
+        if (rules.isFixedOffset()) {
+            return new Zone(id, rules.getOffset(Instant.EPOCH).getTotalSeconds());
+        }
+        RegionOffsets shipped = new RegionOffsets(rules);
+        if (ZoneEdition.inForce() == ZoneEdition.SHIPPED) {
+            return new Zone(id, shipped);
+        }
+        RegionOffsets earlier = new RegionOffsets(named.getRules());
+        return new Zone(
+                id, second -> (ZoneEdition.inForce() == ZoneEdition.JDK ? earlier : shipped).applyAsLong(second));
     }
 
     /** A region's clocks are always within a day of UTC. Those of a zone that is given by its offset may be almost a week from it. */

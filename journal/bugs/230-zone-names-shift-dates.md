@@ -1,0 +1,16 @@
+# Dates with a zone's name were stored as other instants
+
+**Found by** a model's independent check of a record of requests.
+
+**How it showed.** Under a format with `z`, `12:00:00 BST` was stored as 12:00 UTC, and `MST` in July an hour early. A time that a region has twice or never was guessed, and so was `12:00:00` under `hh` (`repro/zone_names_shift_dates.py`).
+
+**Cause.** The JDK takes a name for some region that has used it, and applies that region's rules.
+
+**Fix.** `DateReader` gives an abbreviation the one offset that it has in SQL. It takes a long name only if the region's clocks went by that name at that instant, and refuses whatever means several instants or none. Searches read dates the same way.
+Rows from below wire level 8 [keep the earlier reading](k18-zone-rules-differ.md), so replicas and replays agree.
+
+**Test.** `DateReaderTest`.
+
+**Cost.** `CST`, `IST`, `AST` and rare abbreviations need an offset beside them. An earlier document with such a date has NULL there once it is updated, or restored from a backup.
+
+**Left.** Which names a format takes at all is still up to the JDK's locale data. `PST` and `BST` mean what they do in PostgreSQL, though Manila and Dhaka use them too.

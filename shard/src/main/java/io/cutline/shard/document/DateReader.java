@@ -1,0 +1,96 @@
+package io.cutline.shard.document;
+
+import io.cutline.core.expr.value.ZoneEdition;
+import io.cutline.core.expr.value.Zones;
+import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.time.temporal.ChronoField;
+import java.time.temporal.TemporalAccessor;
+import java.time.temporal.TemporalQueries;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+
+/** Reads dates by one formatter, where they mean one instant. See journal/bugs/230-zone-names-shift-dates.md. */
+final class DateReader {
+    private static final Pattern CAPITALS = Pattern.compile("(?<![A-Za-z/])[A-Z]{3,4}(?![A-Za-z/])");
+
+    /** Each is in wide use for several offsets. */
+    private static final Set<String> AMBIGUOUS = Set.of("AST", "CST", "IST");
+
+    /** SQL lacks these, and only one place uses each. */
+    private static final Set<String> OF_ONE_PLACE = Set.of("MSK", "SGT", "WEST", "WIB", "WIT", "WITA");
+
+    private final DateTimeFormatter formatter;
+    private final boolean readsZoneNames;
+
+    DateReader(DateTimeFormatter formatter) {
+        this.formatter = formatter;
+        readsZoneNames = formatter.toString().contains("ZoneText(");
+    }
+
+    DateTimeFormatter formatter() {
+        return formatter;
+    }
+
+    /** Gives null, or throws, if the text is not of its form or is ambiguous. */
+    Instant read(String text) {
+        TemporalAccessor parts = formatter.parse(text);
+        if (ZoneEdition.current() == ZoneEdition.JDK) {
+            return DateParts.instant(parts);
+        }
+        boolean hasTime = parts.query(TemporalQueries.localTime()) != null;
+        if (!hasTime && parts.isSupported(ChronoField.HOUR_OF_AMPM)) {
+            return null;
+        }
+        ZoneId zone = parts.query(TemporalQueries.zone());
+        if (zone == null || zone instanceof ZoneOffset || parts.isSupported(ChronoField.OFFSET_SECONDS)) {
+            return DateParts.instant(parts);
+        }
+        if (readsZoneNames
+                && (!text.contains(zone.getId())
+                        || CAPITALS.matcher(zone.getId()).matches())) {
+            return byName(text, parts, zone);
+        }
+        boolean showsOnce = !parts.isSupported(ChronoField.INSTANT_SECONDS)
+                || offsetsAt(parts, zone).size() == 1;
+        return showsOnce ? DateParts.instant(parts) : null;
+    }
+
+    /** @param guessed some region that the JDK has for the name, whose clocks may have gone by another on that day */
+    private Instant byName(String text, TemporalAccessor parts, ZoneId guessed) {
+        List<String> words =
+                CAPITALS.matcher(text).results().map(MatchResult::group).toList();
+        if (words.stream().anyMatch(AMBIGUOUS::contains)) {
+            return null;
+        }
+        Optional<ZoneOffset> fixed =
+                words.stream().flatMap(word -> Zones.offsetOf(word).stream()).findFirst();
+        if (fixed.isPresent()) {
+            return DateParts.instantIn(fixed.get(), parts);
+        }
+        DateTimeFormatter name = DateTimeFormatter.ofPattern(
+                        words.stream().anyMatch(OF_ONE_PLACE::contains) ? "z" : "zzzz", formatter.getLocale())
+                .withZone(guessed);
+        List<Instant> soNamed = offsetsAt(parts, guessed).stream()
+                .map(offset -> DateParts.instantIn(offset, parts))
+                .filter(instant -> text.contains(name.format(instant)))
+                .toList();
+        return soNamed.size() == 1 ? soNamed.getFirst() : null;
+    }
+
+    private static List<ZoneOffset> offsetsAt(TemporalAccessor parts, ZoneId zone) {
+        Instant local = DateParts.instantIn(ZoneOffset.UTC, parts);
+        return local == null
+                ? List.of()
+                : ZoneEdition.SHIPPED
+                        .of(zone)
+                        .getRules()
+                        .getValidOffsets(LocalDateTime.ofInstant(local, ZoneOffset.UTC));
+    }
+}

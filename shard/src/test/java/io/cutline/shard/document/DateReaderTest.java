@@ -1,0 +1,51 @@
+package io.cutline.shard.document;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutline.core.expr.value.ZoneEdition;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class DateReaderTest {
+    private static final String FORMAT =
+            "yyyy-MM-dd HH:mm[ XX] z||yyyy-MM-dd HH:mm zzzz||strict_date_optional_time||yyyy/MM/dd hh:mm[ a]";
+
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+            2024-07-15 12:00 MST,                      2024-07-15T19:00:00Z
+            2024-07-15 12:00 CET,                      2024-07-15T11:00:00Z
+            2024-01-15 12:00 AEST,                     2024-01-15T02:00:00Z
+            2024-07-15 12:00 BST,                      2024-07-15T11:00:00Z
+            2024-11-03 01:30 EST,                      2024-11-03T06:30:00Z
+            2024-07-15 12:00 UTC,                      2024-07-15T12:00:00Z
+            2024-07-15 12:00 GMT,                      2024-07-15T12:00:00Z
+            2024-07-15 12:00 GMT+05:00,                2024-07-15T07:00:00Z
+            2024-07-15 12:00 MSK,                      2024-07-15T09:00:00Z
+            2024-07-15 12:00 WEST,                     2024-07-15T11:00:00Z
+            2024-07-15 12:00 Europe/Paris,             2024-07-15T10:00:00Z
+            2024-11-03 01:30 Pacific Standard Time,    2024-11-03T09:30:00Z
+            2024-07-15 12:00 +0800 CST,                2024-07-15T04:00:00Z
+            2024-11-03T01:30-05:00[America/New_York],  2024-11-03T06:30:00Z
+            2024/01/06 12:00 PM,                       2024-01-06T12:00:00Z
+            2024-07-15 12:00 IST,
+            2024-07-15 12:00 CST,
+            2024-07-15 12:00 Mountain Standard Time,
+            2024-11-03T01:30[America/New_York],
+            2024-03-10T02:30[America/New_York],
+            2024/01/06 12:00,
+            """)
+    void aDateIsItsOneInstantOrIsRefused(String text, Instant meant) {
+        assertThat(new DateFormats(FORMAT).parse(text)).isEqualTo(Optional.ofNullable(meant));
+        assertThat(new DateText(FORMAT, ZoneOffset.UTC).parse(text, false)).isEqualTo(Optional.ofNullable(meant));
+    }
+
+    @Test
+    void aReplayOfAnEarlierEntryGuessesAsItsFirstRunDid() {
+        assertThat(ZoneEdition.JDK.call(() -> new DateFormats(FORMAT).parse("2024-11-03T01:30[America/New_York]")))
+                .contains(Instant.parse("2024-11-03T05:30:00Z"));
+    }
+}
