@@ -48,6 +48,9 @@ final class Takeover {
     /** So that a follower which was itself paused first reads the appends that are waiting. */
     private static final int FEWEST_QUIET_CHECKS = 3;
 
+    /** Any other refusal is an objection. */
+    private static final ErrorCode HAS_NO_VOTE = ErrorCode.UNSUPPORTED;
+
     private final Wiring wiring;
     private final PeerHealth health;
     private final Inbox inbox;
@@ -96,26 +99,33 @@ final class Takeover {
         }
     }
 
-    /** Among five voters one may be away. But one that objects ends the attempt, as another may be under way with it. */
+    /** Among five voters one may be away, or recovering. But one that objects ends the attempt, as another may be under way with it. */
     private CompletableFuture<Optional<Stance>> put(Motion motion, String ally) {
         return wiring.transport()
                 .call(ally, SHUN, motion, wiring.settings().electionTimeout())
                 .thenApply(Optional::of)
-                .exceptionallyCompose(failure -> motion.dead() && CutlineException.of(failure) instanceof NoReply
+                .exceptionallyCompose(failure -> abstains(motion, CutlineException.of(failure))
                         ? CompletableFuture.completedFuture(Optional.empty())
                         : CompletableFuture.failedFuture(failure));
+    }
+
+    private static boolean abstains(Motion motion, CutlineException refusal) {
+        return refusal.code() == HAS_NO_VOTE || (motion.dead() && refusal instanceof NoReply);
     }
 
     /** Refuses if this replica could not help to elect another. A slow leader is better than none. */
     Stance shun(Motion motion) {
         RatisRun ratis = run.get();
         long term = motion.term();
+        if (!wiring.gate().isTrusted()) {
+            throw HAS_NO_VOTE.error("this replica is recovering");
+        }
         if (motion.dead() && ratis.leader().filter(leader -> !isGone(leader)).isPresent()) {
             ratis.leader().ifPresent(health::checkIfDead);
             throw ErrorCode.UNAVAILABLE.error("this replica has not found the leader of term ", term, " gone");
         }
-        if (!wiring.gate().isTrusted() || ratis.term() != term || ratis.isLeader()) {
-            throw ErrorCode.UNAVAILABLE.error("this replica is no trusted follower in term ", term);
+        if (ratis.term() != term || ratis.isLeader()) {
+            throw ErrorCode.UNAVAILABLE.error("this replica is no follower in term ", term);
         }
         // A candidate raises its term only a moment later. Were it passed over meanwhile, two would split the vote.
         boolean standing = ratis.isStanding();

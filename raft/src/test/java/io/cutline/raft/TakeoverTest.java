@@ -45,6 +45,36 @@ class TakeoverTest {
         }
     }
 
+    /** The others would refuse the leader's appends again and again, and never replace it. */
+    @Test
+    void amongFiveVotersOneThatIsRecoveringDoesNotPreventThat() throws IOException {
+        try (TestGroup group = new TestGroup(root, PATIENT, "a", "b", "c", "d", "e")) {
+            group.leader("a");
+            group.assertWhole();
+            group.stop("e");
+            group.wipe("e");
+            group.barCalls("a", "e");
+            group.start("e");
+            // An ordinary election begins with this call.
+            group.slowDown(RecoveryElection.REPORT, Duration.ofMinutes(2));
+            List<String> sound = List.of("b", "c", "d");
+            sound.forEach(follower -> group.failCalls(follower, Takeover.SHUN));
+            group.slowDown("a", Duration.ofMillis(300), Rpc.Lane.values());
+            eventually()
+                    .until(() -> sound.stream()
+                            .allMatch(follower -> group.node(follower)
+                                    .health
+                                    .alliesAgainst("a", List.of("a", "b", "c", "d", "e"))
+                                    .contains("e")));
+
+            sound.forEach(group::mendCalls);
+
+            eventually().until(() -> sound.contains(group.leader().self()));
+            group.heal();
+            group.assertWhole();
+        }
+    }
+
     /** No ordinary election would come before the test gave up. */
     @Test
     void andFromOneThatIsDeadWithoutWaitingForAnElection() throws IOException {
