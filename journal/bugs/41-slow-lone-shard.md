@@ -33,3 +33,18 @@ Safety held. In 200 random stories with lone shards, slow nodes, distant sites, 
 One story gave an id twice, because the model's log committed a post that had timed out after later ones. The real log takes them in order, from one thread.
 
 A third person read those two changes. They choose only which complete round is published, and its instant must still be later than the last one's. The [runs against bug 46](46-distant-sites.md) had them in, but had no lone shard.
+
+## The other indices' cuts are as old as the slow one's (K64, open)
+
+With a lone shard's node 0.9, 1.8 and 3 s late, the other indices' cuts are 1.25, 2.15 and 3.35 s old in simulation. That is within promise 6, but they need not be.
+
+**Tried.** A prototype published each round twice. The first cut left out the indices without replicas, and reserved the next id. The second took that id, and added those indices at the same instant once they had answered.
+The other indices' cuts were then 350 ms old at all three delays, and the judge found none of them torn.
+
+**Why it was dropped.** No node's newest cut then has the slow index.
+
+- A connection that had read another index waited 0.8, 1.7 and 2.9 s for it, where it had not waited at all.
+- A `REPEATABLE READ` transaction that begins on another index holds a cut without it, and so would get 40001, where it is now answered.
+- By reading, `refresh=wait_for` takes a later id on a node for proof that the write shows there, which would no longer hold.
+
+So older answers would have become failures. `SlowLoneShardTest.expectedToFail…` shows what is left.

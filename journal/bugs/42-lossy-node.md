@@ -79,3 +79,39 @@ In seed 512 it was 1.3 to 1.6 s, and the oldest cuts came just after a hand-over
 
 **The shunning attacked.** Someone else read it for lost writes, and found no way: it only refuses appends, and the heir needs the usual votes. By reading, where the heir may not stand or one ally is still recovering, the others
 refuse a lagging leader for 1 s in every 5 to no purpose, until that has passed. This was not staged.
+
+## A voter that is recovering (K50)
+
+**How it showed.** That lead was staged on real Ratis, and was worse than it had seemed. Among five voters, with one recovering, a lagging leader was not replaced in a minute.
+
+**Cause.** Any ally's refusal ended the attempt, after the others had begun to refuse the leader. That is meant for an ally that is standing already.
+
+**Fix.** A recovering replica refuses with a code of its own, and then counts as absent. The rest must still be a majority of the voters.
+
+**Test.** `TakeoverTest.amongFiveVotersOneThatIsRecovering…` failed before.
+
+**Cost.** None in formats. An older node objects as before, and takes the new refusal for an objection.
+
+**Left.** A half-added voter with the longest log still makes an attempt fail, as does a lack of three trusted followers among five. Both were only read.
+
+## Loss on every link (K50, open)
+
+With 5% loss on every link, cuts still age beyond 5 s now and then. That is more than the one node in trouble that promise 6 covers. We ran simulated stories of two minutes on five nodes:
+
+| change | stories with a cut of 5 s | p99 of the age, ms |
+| --- | ---: | ---: |
+| none | 11 of 60 | 3,315 |
+| (a) ask a leader again when its bracket has narrowed by half | 7 of 60 | 3,099 |
+| (b) take a detour that is 400 ms faster, where it had to be four times as fast | 3 of 30 | 3,297 |
+| (c) no takeovers at all | 9 of 60 | 3,249 |
+| (a), with probes from up to 4 s before the instant | 4 of 30 | 3,149 |
+| (a), with a hold that shrinks by a 64th and not a quarter | 12 of 60 | 3,314 |
+| (a), (b) and (c) | 10 of 60 | 3,149 |
+| those three, with that hold | 13 of 60 | 3,114 |
+
+None is clear of chance, so none was kept. Our guesses had been refused brackets, slow detours and needless takeovers. But the stories that we traced had several stalls of 1.4 or 3 s, on different links and one after another,
+including on the detour just taken. A cut needs every leader's link, and then the reader's. A real fix would send each late beat by a second way at once. That was not built: busy nodes look late too, and it would double their beats.
+
+`LossyNodeTest.expectedToFail…` shows it.
+
+**One lossy node, again.** On c2731c67, five processes shared three cores with a build and its tests. The script's seven spells gave cuts of 1.2 to 2.6 s, and it said `ok`.

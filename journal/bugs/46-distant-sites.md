@@ -81,3 +81,19 @@ that it allows them. On three processes, one of them 250 ms away, fifteen deaths
 | 1.4 to 1.5 s | the first cut to reach the far node. The very first cannot be dated there, as no reading came back before its instant. The second waits for it, and each takes up to two round trips to log | two or three round trips, if voters probed clocks before they lead |
 
 Neither saving was tried. Together they might reach 250 ms, but an election across sites takes more than 5 s at some distance in any design.
+
+## Another attempt (K52, open)
+
+These are the oldest cuts in simulation, in seconds, over three seeds for the deaths and one for the last column. Each row has the changes above it.
+
+| | assembler dies, 250 ms | 300 ms | 400 ms | 500 ms | healthy, 1 s |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| as `DistantSitesTest` stages it | 4.2 | 4.6 | 5.8 | 6.5 | 2.35 |
+| voters probe clocks before they lead, as real ones do by now. The test lists no voters, so it lacks that | 3.9 | 4.3 | 5.0 | 5.8 | 2.35 |
+| a cut is logged without waiting for the last | 3.9 | 4.3 | 5.0 | 5.8 | 2.35 |
+| a round at every beat, asked after 50 ms and not 150 | 3.6 | 3.9 | 4.6 | 5.4 | 2.20 |
+
+Neither case passes, and the last row doubles the work of cuts in every cluster, so nothing was kept. With no wait at all before the question, cuts stopped.
+
+What is left is round trips. At 500 ms the election takes 2.7 s, and the far site's last cut is up to 1.35 s old as it begins. That leaves under a second, and a probe after the instant and the log entry take 500 ms each.
+At 1 s, no single assembler can keep promise 4. The reading that dates a cut leaves the far site half a round trip before the instant. That site's word on the instant takes another half, and the publication a third: 1.5 s with no work at all.

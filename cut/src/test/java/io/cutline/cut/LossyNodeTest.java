@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.simulation.SimNode;
 import java.time.Duration;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -49,6 +51,21 @@ class LossyNodeTest {
             world.sim.run(Duration.ofMillis(world.sim.random().nextInt(500, 900)));
         }
         assertThat(world.takeovers).isZero();
+    }
+
+    /** A cut needs several links at once, and now and then their stalls overlap. About one story in six shows it. */
+    @Test
+    void expectedToFailCutsStayUnderFiveSecondsWhereEveryLinkLosesManyPackets() {
+        assertThat(LongStream.range(0, 100).anyMatch(seed -> {
+                    CutWorld world = busyWorld(seed);
+                    world.nodes.forEach(node -> world.sim.network().losePackets(node, 0.05));
+                    return IntStream.range(0, 1200).anyMatch(_ -> {
+                        world.sim.run(Duration.ofMillis(100));
+                        return world.nodes.stream()
+                                .anyMatch(node -> world.cuts(node).ageMillis() > 5000);
+                    });
+                }))
+                .isTrue();
     }
 
     /** Chance then singles a node out now and again, but seldom once the stalls are known to be usual. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -30,6 +31,16 @@ class SlowLoneShardTest {
     @ValueSource(ints = {1800, 2000, 2500, 3600, 3900, 4500})
     void anIdleOneHoldsUpNoOtherIndex(int delayMillis) {
         assertCutsGoOn(delayMillis, false);
+    }
+
+    /** Cuts wait for the slow index, so that a transaction can read it beside the others. */
+    @Test
+    void expectedToFailTheOtherIndicesStayFresh() {
+        CutWorld world = new CutWorld(1, CutWorld.Bug.NONE, CutWorld.Shape.FLAT.withLoneShardsOn(4));
+        world.sim.run(Duration.ofSeconds(3));
+        world.sim.network().slowDown("n4", Duration.ofSeconds(3));
+        world.sim.run(Duration.ofSeconds(10));
+        assertThat(oldestCut(world, allBut(world, "n4"), Duration.ofSeconds(5))).isGreaterThan(Duration.ofMillis(1500));
     }
 
     /** The node also leads a group of a or b, whose takeover uses up half of the time that cuts may stop for. */
