@@ -1,6 +1,7 @@
 """One node of three is killed, and n0 can answer n1 but not call it. So n1 can call a majority, and each group could have it as its leader.
 With no argument the logs are equal, and n0 holds back its pre-vote while it stands itself. That has not been seen to block an election.
-With `written`, each group is sent a write at once. Where n0 led, it then has the longer log, will not vote for n1, and cannot be elected."""
+With `written`, each group is sent a write at once. Where n0 led, it then has the longer log, will not vote for n1, and cannot be elected.
+With `barred`, the writes are sent to n0, which must pass them on to the groups that n1 leads."""
 import sys
 from links import *
 
@@ -18,7 +19,7 @@ with Cluster(3, "512m", "-Dcutline.cores=1") as c:
     def unsaved(timeout):
         """The shards that save no write."""
         statuses = {}
-        def write(shard): statuses[shard] = c.call(1, "PUT", f"/t/_doc/{ids[shard]}", {"v": 0}, timeout)[0]
+        def write(shard): statuses[shard] = c.call(0 if sys.argv[1:] == ["barred"] else 1, "PUT", f"/t/_doc/{ids[shard]}", {"v": 0}, timeout)[0]
         for t in [spawn(write, shard) for shard in ids]: t.join()
         return sorted(shard for shard in ids if statuses[shard] != 200)
     led = sorted(int(s["shard"]) for s in c.call(0, "GET", "/_cat/shards?format=json")[1] if (s["node"], s["prirep"]) == ("n0", "p"))

@@ -16,7 +16,22 @@ Recovery elections do not use it. A node that [was replaced under its name](02-w
 
 **Cost.** Two small calls for each peer in an election, shared by the node's groups. There are three new calls, and with a node of the older build the group waits as before.
 
-**Left.** Only Raft's own calls go this way. The barred node still cannot send its clients' writes to the other, nor poll it for the metadata, and two voters that have both restarted still wait for the link.
-
 **Attacked.** Someone who had not written the fix had a woken predecessor collect its successor's calls, on real Ratis, beside a voter that could reach nobody else. The mailbox was in use, and the two neither committed nor confirmed anything,
 whichever node had led. Nothing was lost. Lost packets were not tried.
+
+## Its clients' writes
+
+**How it showed.** It was first only read (K64). With the argument `barred` the script sends its writes to the node that cannot call, and 11 of 12 groups saved none.
+
+**Cause.** Only Raft's own calls went by the mailbox. And only a candidate came to collect them, so where the other node led already, nobody did.
+
+**Fix.** Writes and `GET`s use the mailbox too, once their leader has answered no call for 2 s and no detour is known. And a node offers to collect for any peer whose reply to a ping says that its own pings go unanswered.
+
+A replaced process could collect those requests. That is no more than a client can do by connecting to it, so it meets the same checks of quorum and lease.
+
+**Test.** `OneWayCallsTest.itPassesOnItsClientsRequests`, which fails without the offer. The script now says `ok` with `barred`.
+
+**Cost.** No message changed. An older node fails such a request, which is then tried again until its time is up, as before.
+
+**Left.** The barred node still cannot poll the metadata. Like any node that is cut off from that, it refuses SQL after 10 s and writes after 60. Replies by mailbox carry no reading of a second clock, which its leases rest on,
+so we did not send polls that way. Two voters that have both restarted still wait for the link.

@@ -33,6 +33,7 @@ import io.cutline.core.memory.MemoryUse;
 import io.cutline.core.rpc.BootClock;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.ThreadScheduler;
+import io.cutline.core.rpc.Transport;
 import io.cutline.core.settings.NodeSetting;
 import io.cutline.core.settings.NodeSettings;
 import io.cutline.net.health.Detours;
@@ -155,8 +156,9 @@ public final class ClusterNode implements AutoCloseable {
                 scheduler,
                 catalog,
                 version -> catalog.spreadToWriters(version, Optional.empty(), config.writeLease()));
+        Transport toLeaders = raft.withMailboxes(detours, detours::isOutOfReach);
         data = own(new DataService(
-                detours,
+                toLeaders,
                 catalog,
                 new LedgerChecks(detours.withoutPings(), catalog, catalog::leader).serving(metadata::confirmed, ledger),
                 raft,
@@ -166,7 +168,11 @@ public final class ClusterNode implements AutoCloseable {
                 cpu,
                 InstantSource.system()));
         documents = new Documents(
-                detours, own(new ThreadScheduler("documents")), health, catalog, memory.child(MemoryUse.HTTP_REQUESTS));
+                toLeaders,
+                own(new ThreadScheduler("documents")),
+                health,
+                catalog,
+                memory.child(MemoryUse.HTTP_REQUESTS));
         shardStore.numberings().proposeThrough(documents::renumber);
         catalog.listen(discovery::update);
         catalog.listen(health::see);

@@ -11,12 +11,13 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 
 /**
  * Raft's transport. It lets a node that can answer a peer, but not call it, be elected and lead. Without that, such a node would
  * refuse its vote to a shorter log, and have no way to make that log longer. Thread-safe.
  *
- * <p>A candidate offers to collect the calls of each node that it asks for a vote. That node keeps them in a {@link Mailbox} only for
+ * <p>A candidate offers to collect the calls of each node that it asks for a vote, and any node those of a peer that says that it cannot call. That node keeps them in a {@link Mailbox} only for
  * as long as it cannot call the candidate. A call takes one way, so it is still delivered at most once.
  */
 final class Mailboxes implements Transport {
@@ -64,6 +65,10 @@ final class Mailboxes implements Transport {
     @Override
     public <Q, R> void serve(Rpc<Q, R> rpc, Handler<Q, R> handler) {
         direct.serve(rpc, handler);
+        serveLetters(rpc, handler);
+    }
+
+    private <Q, R> void serveLetters(Rpc<Q, R> rpc, Handler<Q, R> handler) {
         handlers.put(
                 rpc.name(),
                 (from, bytes) ->
@@ -72,12 +77,46 @@ final class Mailboxes implements Transport {
 
     @Override
     public <Q, R> CompletableFuture<R> call(String node, Rpc<Q, R> rpc, Q request, Duration timeout) {
-        if (rpc.equals(Calls.VOTE) && collectingFrom.add(node)) {
+        if (rpc.equals(Calls.VOTE)) {
+            offerTo(node);
+        }
+        return postOrCall(direct, node, rpc, request, timeout);
+    }
+
+    /** See {@link RatisHost#withMailboxes}. */
+    Transport behind(Transport usual, Predicate<String> isOutOfReach) {
+        return new Transport() {
+            @Override
+            public String self() {
+                return usual.self();
+            }
+
+            @Override
+            public <Q, R> CompletableFuture<R> call(String node, Rpc<Q, R> rpc, Q request, Duration timeout) {
+                return isOutOfReach.test(node)
+                        ? postOrCall(usual, node, rpc, request, timeout)
+                        : usual.call(node, rpc, request, timeout);
+            }
+
+            @Override
+            public <Q, R> void serve(Rpc<Q, R> rpc, Handler<Q, R> handler) {
+                usual.serve(rpc, handler);
+                serveLetters(rpc, handler);
+            }
+        };
+    }
+
+    void offerTo(String node) {
+        if (collectingFrom.add(node)) {
             collectFrom(node);
         }
+    }
+
+    private <Q, R> CompletableFuture<R> postOrCall(
+            Transport usual, String node, Rpc<Q, R> rpc, Q request, Duration timeout) {
         Mailbox box = boxes.get(node);
         return box == null || !box.isInUse()
-                ? direct.call(node, rpc, request, timeout)
+                ? usual.call(node, rpc, request, timeout)
                 : box.post(rpc.name(), rpc.request().encode(request), timeout).thenApply(rpc.reply()::decode);
     }
 

@@ -27,11 +27,12 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** Runs this node's replicas on Apache Ratis, and routes their messages. There is one for each transport. */
 public final class RatisHost implements RaftHost {
     private final Transport direct;
-    private final Transport transport;
+    private final Mailboxes transport;
     private final Scheduler scheduler;
     private final RaftSettings settings;
     private final PeerHealth health;
@@ -81,7 +82,16 @@ public final class RatisHost implements RaftHost {
         route(Calls.PIECES, Calls.Pieces::group, (replica, pieces) -> done(replica.receive(pieces)));
         route(Calls.INSTALL, Calls.Install::group, (replica, install) -> done(replica.receive(install)));
         scheduler.repeat(settings.heartbeat(), this::checkDisk);
+        scheduler.repeat(settings.heartbeat(), () -> health.unableToCallHere().forEach(transport::offerTo));
         health.tellOfDeaths(node -> replicas.values().forEach(replica -> replica.considerReplacing(node)));
+    }
+
+    /**
+     * The usual transport, but a node that it cannot reach may collect its calls. So may a process that was replaced under that
+     * name. Use it only for calls that any process may safely be asked, as a leader that may have been deposed is.
+     */
+    public Transport withMailboxes(Transport usual, Predicate<String> isOutOfReach) {
+        return transport.behind(usual, isOutOfReach);
     }
 
     /** Not in the replicas' upkeep, which uses the disk, and so hangs with it. */

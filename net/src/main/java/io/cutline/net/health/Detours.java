@@ -136,6 +136,11 @@ public final class Detours implements Transport {
         return reply;
     }
 
+    /** Whether the node has answered no call for a while, and no way round is known. */
+    public boolean isOutOfReach(String node) {
+        return !goesRound(node) && health.peer(node).nanosSinceHeard() > PeerHealth.OPINION_NANOS;
+    }
+
     boolean goesRound(String node) {
         return viaByNode.containsKey(node);
     }

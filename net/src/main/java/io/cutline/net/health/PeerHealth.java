@@ -365,6 +365,17 @@ public final class PeerHealth {
         return backlog != null && backlog.lagsBehind(opinion(relay, node));
     }
 
+    /** The peers that answer this node promptly, and say that their own pings to it get no answer. */
+    public synchronized List<String> unableToCallHere() {
+        return watched.values().stream()
+                .filter(peer -> {
+                    Spread back = peer.lastPong.opinions().getOrDefault(transport.self(), Spread.UNKNOWN);
+                    return back.lowNanos() > TIMEOUT.toNanos() && back.lagsBehind(spread(peer.name));
+                })
+                .map(peer -> peer.name)
+                .toList();
+    }
+
     /** Asks one node what it knows of another, once, and does not begin to ping it. */
     CompletableFuture<Spread> askOpinion(String holder, String about) {
         return transport
