@@ -17,7 +17,7 @@ public final class WriteAsksEveryGroup {
         return write(documents, index, writes, 1);
     }
 
-    @StandIn(in = BulkWrites.class)
+    @StandIn(in = BulkEndpoint.class)
     static CompletableFuture<List<WriteResult>> write(
             Documents documents, IndexInfo index, List<Write> writes, double share) {
         CompletableFuture<List<WriteResult>> written = documents.write(index, writes, share);

@@ -44,7 +44,7 @@ public final class BulkEndpoint {
     private final Counter refusedItems;
 
     public BulkEndpoint(Catalog catalog, Documents documents, Admin admin, CutService cuts, MeterRegistry meters) {
-        this(catalog, documents, documents::write, admin, cuts, meters);
+        this(catalog, documents, (index, writes, share) -> documents.write(index, writes, share), admin, cuts, meters);
     }
 
     BulkEndpoint(
