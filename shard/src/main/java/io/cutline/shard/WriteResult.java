@@ -6,6 +6,11 @@ import java.util.Optional;
 
 /** What became of one write. Only {@link Applied} changed a document. */
 public sealed interface WriteResult {
+    /** Whether its status is 429 or 5xx, after which clients send a write again. */
+    default boolean invitesResend() {
+        return this instanceof Failed failed && failed.code().httpStatus() >= ErrorCode.OVERLOADED.httpStatus();
+    }
+
     enum Effect {
         @Tag(0)
         CREATED,

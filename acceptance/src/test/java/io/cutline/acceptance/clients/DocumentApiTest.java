@@ -117,6 +117,25 @@ class DocumentApiTest {
     }
 
     @Test
+    void updatesOfMoreThanOneEntryMayRewriteAreAllAppliedBeforeLaterWritesToTheirDocuments() {
+        first.put("/rewritten", "{\"settings\": {\"number_of_shards\": 1}}").require();
+        StringBuilder updates = new StringBuilder();
+        StringBuilder deletes = new StringBuilder();
+        for (int id = 0; id < 20; id++) {
+            first.put("/rewritten/_doc/" + id, "{\"pad\": \"" + "x".repeat(900_000) + "\"}")
+                    .require();
+            updates.append(
+                    "{\"update\": {\"_id\": %d}}\n{\"doc\": {\"n\": 1}, \"doc_as_upsert\": true}\n".formatted(id));
+            deletes.append("{\"delete\": {\"_id\": %d}}\n".formatted(id));
+        }
+        JsonNode reply = second.post("/rewritten/_bulk", updates.append(deletes).toString())
+                .require();
+        assertThat(reply.findValuesAsText("status")).hasSize(40).containsOnly("200");
+        assertThat(first.get("/rewritten/_count").json().get("count").asInt()).isZero();
+        first.delete("/rewritten").require();
+    }
+
+    @Test
     void eachBadItemOfABulkFailsAlone() {
         first.put(
                         "/mixed",

@@ -43,9 +43,6 @@ import java.util.stream.IntStream;
 
 /** Writes and real-time reads of documents, from any node. Futures complete on the scheduler's thread. */
 public final class Documents {
-    /** Keeps a huge bulk from holding up other writes to its groups. A larger document has an entry to itself. */
-    private static final int MAX_ENTRY_BYTES = 1 << 20;
-
     /** The most that a bulk waits for others to share its call to a leader. */
     private static final Duration MOST_WAIT_FOR_CALL = Duration.ofMillis(15);
 
@@ -188,38 +185,32 @@ public final class Documents {
         return new WriteResult.Failed(coded.code(), coded.getMessage());
     }
 
-    private record Bulk(IndexInfo index, WriteDoor.Visit visit, WriteResult[] results, Asker asker) {
-        void fail(List<Routed> writes, Throwable why) {
-            WriteResult failed = failed(why);
-            writes.forEach(routed -> results[routed.position()] = failed);
-        }
-    }
+    private record Bulk(IndexInfo index, WriteDoor.Visit visit, WriteResult[] results, Asker asker) {}
 
     private CompletableFuture<Void> send(Bulk bulk, GroupInfo group, List<Routed> writes) {
-        if (writes.isEmpty() || bulk.visit().mayWaitFor(group.id())) {
-            return sendFrom(0, bulk, group, writes);
+        if (writes.isEmpty()) {
+            return CompletableFuture.completedFuture(null);
         }
-        bulk.fail(writes, WriteDoor.tooManyWait());
-        return CompletableFuture.completedFuture(null);
+        UnsentWrites unsent = new UnsentWrites(writes, bulk.index().mapping(), bulk.results());
+        if (!bulk.visit().mayWaitFor(group.id())) {
+            unsent.fail(List.of(), failed(WriteDoor.tooManyWait()));
+        }
+        return sendRest(bulk, group, unsent);
     }
 
     /** Sends one entry's worth, and the rest when that is done. */
-    private CompletableFuture<Void> sendFrom(int start, Bulk bulk, GroupInfo group, List<Routed> writes) {
-        if (start == writes.size()) {
+    private CompletableFuture<Void> sendRest(Bulk bulk, GroupInfo group, UnsentWrites unsent) {
+        if (!unsent.isEmpty() && bulk.asker().isKnownGone().getAsBoolean()) {
+            unsent.fail(List.of(), failed(Asker.gone()));
+        }
+        if (unsent.isEmpty()) {
             return CompletableFuture.completedFuture(null);
         }
-        if (bulk.asker().isKnownGone().getAsBoolean()) {
-            bulk.fail(writes.subList(start, writes.size()), Asker.gone());
-            return CompletableFuture.completedFuture(null);
-        }
-        int end = start;
-        long bytes = 0;
-        while (end < writes.size() && bytes < MAX_ENTRY_BYTES) {
-            bytes += WriteEntry.sizeOf(writes.get(end++).write());
-        }
-        List<Routed> chunk = writes.subList(start, end);
+        List<Routed> chunk = unsent.nextChunk();
+        long bytes = chunk.stream()
+                .mapToLong(routed -> WriteEntry.sizeOf(routed.write()))
+                .sum();
         IndexInfo index = bulk.index();
-        WriteResult[] results = bulk.results();
         WriteWindow.Sent sent = bulk.visit().send(group.id(), bytes);
         return calls.computeIfAbsent(
                         new Destination(group.id(), index.epoch(), group.shardCount()),
@@ -228,16 +219,14 @@ public final class Documents {
                 .add(new Chunk(index, group, chunk, bulk.asker()), bytes)
                 .handle((written, failure) -> {
                     sent.ended(failure == null);
-                    if (failure != null) {
-                        bulk.fail(writes.subList(start, writes.size()), failure);
-                        return writes.size();
+                    if (failure == null) {
+                        unsent.answered(chunk, written, context.scheduler().nanoTime());
+                    } else {
+                        unsent.fail(chunk, failed(failure));
                     }
-                    for (int i = 0; i < chunk.size(); i++) {
-                        results[chunk.get(i).position()] = written.get(i);
-                    }
-                    return start + chunk.size();
+                    return unsent;
                 })
-                .thenCompose(next -> sendFrom(next, bulk, group, writes));
+                .thenCompose(rest -> sendRest(bulk, group, rest));
     }
 
     private CompletableFuture<List<WriteResult>> apply(IndexInfo index, GroupInfo group, List<Routed> byShard) {

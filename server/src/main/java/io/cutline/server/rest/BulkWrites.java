@@ -220,17 +220,17 @@ final class BulkWrites {
             Map<Integer, WriteResult> earlier = Map.copyOf(stopped);
             unreported = new ArrayDeque<>(writes.size());
             for (Write write : writes) {
-                WriteResult result = earlier.isEmpty() ? null : earlier.get(shardOf(write));
-                result = result == null ? answers.next() : result;
+                WriteResult stop = earlier.isEmpty() ? null : earlier.get(shardOf(write));
+                WriteResult result = stop == null ? answers.next() : stop;
                 unreported.add(result);
                 if (PendingWrites.PUT_OFF.equals(result)) {
                     hasPutOff = true;
                     continue;
                 }
                 errors |= result instanceof WriteResult.Failed;
-                if (result instanceof WriteResult.Failed failure && WriteJson.status(failure) >= 429) {
+                if (result.invitesResend()) {
                     refused++;
-                    index.ifPresent(_ -> stopped.putIfAbsent(shardOf(write), failure));
+                    index.ifPresent(_ -> stopped.putIfAbsent(shardOf(write), result));
                 }
             }
             writes = new ArrayList<>();

@@ -11,9 +11,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -82,26 +84,40 @@ record PendingWrites(
         Predicate<Write> bringsField = NewFields.bringsAny(known.mapping());
         BitSet isHeld = new BitSet();
         List<Write> ahead = new ArrayList<>();
-        List<Write> held = new ArrayList<>();
         for (int i = 0; i < writes.size(); i++) {
             Write write = writes.get(i);
             if (isHeldId.test(write.id()) || bringsField.test(write)) {
                 holdId.accept(write.id());
                 isHeld.set(i);
+            } else {
+                ahead.add(write);
             }
-            (isHeld.get(i) ? held : ahead).add(write);
         }
         return send(CompletableFuture.completedFuture(known), ahead)
-                .thenCompose(first ->
-                        later.apply(held).thenApply(rest -> merged(isHeld, first.iterator(), rest.iterator())));
+                .thenCompose(first -> sendHeld(isHeld, first.iterator(), later));
     }
 
-    private List<WriteResult> merged(BitSet isHeld, Iterator<WriteResult> ahead, Iterator<WriteResult> held) {
+    /** A write fails with an earlier one to its document that its client will send again. */
+    private CompletableFuture<List<WriteResult>> sendHeld(
+            BitSet isHeld,
+            Iterator<WriteResult> ahead,
+            Function<List<Write>, CompletableFuture<List<WriteResult>>> later) {
+        Map<String, WriteResult> refused = new HashMap<>();
         List<WriteResult> all = new ArrayList<>(writes.size());
-        for (int i = 0; i < writes.size(); i++) {
-            all.add(isHeld.get(i) ? held.next() : ahead.next());
+        List<Write> held = new ArrayList<>();
+        for (Write write : writes) {
+            WriteResult result = isHeld.get(all.size()) ? refused.get(write.id()) : ahead.next();
+            all.add(result);
+            if (result == null) {
+                held.add(write);
+            } else if (result.invitesResend()) {
+                refused.put(write.id(), result);
+            }
         }
-        return all;
+        return later.apply(held).thenApply(List::iterator).thenApply(rest -> {
+            all.replaceAll(result -> result == null ? rest.next() : result);
+            return all;
+        });
     }
 
     private CompletableFuture<List<WriteResult>> send(CompletableFuture<IndexInfo> index, List<Write> some) {

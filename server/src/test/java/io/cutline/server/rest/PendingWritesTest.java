@@ -12,6 +12,7 @@ import io.cutline.shard.Write;
 import io.cutline.shard.WriteResult;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -61,6 +62,22 @@ class PendingWritesTest {
         assertThat(sent.take()).containsExactly(WRITES.get(0), WRITES.get(2));
         mapped.complete(INDEX);
         assertThat(results.join()).containsExactly(saved(0), saved(2), saved(1), saved(3));
+    }
+
+    @Test
+    void aWriteThatWaitedForItsFieldPassesNoEarlierOneThatWasRefused() {
+        WriteResult refused = new WriteResult.Failed(ErrorCode.OVERLOADED, "too many");
+        var apart =
+                new PendingWrites(INDEX, List.of(write("a", "k"), write("a", "new"), write("b", "new")), (_, some) -> {
+                    sent.add(some);
+                    boolean isFirst = mapped.complete(INDEX);
+                    return CompletableFuture.completedFuture(
+                            Collections.nCopies(some.size(), isFirst ? refused : saved(0)));
+                });
+        assertThat(apart.sendOnce(mapped, Duration.ZERO).join())
+                .map(WriteJson::status)
+                .containsExactly(429, 429, 201);
+        assertThat(sent.stream().flatMap(List::stream).map(Write::id)).containsExactly("a", "b");
     }
 
     @Test
