@@ -18,6 +18,9 @@ import java.util.function.LongSupplier;
  * has stopped answering has a fault, which refusing others' writes would not mend, and is left out. When it answers again,
  * what it has gathered meanwhile is no flood either, for as long as that shrinks.
  *
+ * <p>A group may take that long over a single write, as with slow disks or long links. Its window would then shrink with every answer.
+ * So it is given time in proportion to what a write took that had none before it.
+ *
  * <p>A small bulk, or a single write, costs by its number and not by its bytes. So those are also counted, and judged apart.
  *
  * <p>A flood that is spread over many indices is little for each. So those that are late share what is always taken for one.
@@ -48,11 +51,17 @@ final class WriteWindow {
     /** What a large pool of connections has under way. A bulk is small if so many like it would not come to {@link #ALWAYS_BYTES}. */
     private static final int ALWAYS_SMALL_BULKS = 256;
 
-    /** It takes this many to begin a flood, since one fault after another can keep a group late at an ordinary rate. */
+    /** Unless they swamp groups that are answering, it takes this many to begin a flood, since one fault after another can keep a group late at an ordinary rate. */
     private static final int FLOOD_OF_SMALL_BULKS = 1024;
 
     /** The longest that a failover is promised to take. */
     private static final long FAILOVER_NANOS = Duration.ofSeconds(5).toNanos();
+
+    /** Times what a lone write takes. What is over one lets the window grow. */
+    private static final double WAIT_PER_LONE_WRITE = 1.5;
+
+    /** A write that was alone here may have stood behind other nodes' writes, so nodes could outbid one another. */
+    private static final double LONGEST_WAIT_NANOS = Duration.ofSeconds(2).toNanos();
 
     /** What is under way to indices that answer late and fall behind. A request counts for each by its share of it. */
     record Backlog(int indices, double requests, int smallBulks, long bytes) {
@@ -93,6 +102,14 @@ final class WriteWindow {
         /** How much of what is under way is put down to its having stopped. */
         long gatheredBytes;
 
+        /** What the last write took that had none before it, outside a flood, or less if a later one has. */
+        long loneNanos;
+
+        /** How many more it has been sent than twice what it has answered, while it has answered late and without a break. */
+        int excess;
+
+        int sentSinceAnswer;
+
         Group(long now) {
             answeredNanos = now;
         }
@@ -130,25 +147,30 @@ final class WriteWindow {
         }
 
         boolean isFull(long now) {
-            return countedBytes() > windowAt(now);
+            double allowedNanos = Math.clamp(WAIT_PER_LONE_WRITE * loneNanos, (double) WAIT_NANOS, LONGEST_WAIT_NANOS);
+            return countedBytes() > windowAt(now) * allowedNanos / WAIT_NANOS;
         }
 
         long countedBytes() {
             return Math.max(0, bytesUnderWay - gatheredBytes);
         }
 
-        /** Half of each answer works off what was gathered, and half makes room for new writes. */
+        /** Part of each answer works off what was gathered, and the rest makes room for new writes. In a flood that is half. */
         void answered(Sent sent, boolean hadStopped, long now) {
             gatheredBytes = lost || (hadStopped && gatheredBytes == 0)
                     ? bytesUnderWay
-                    : Math.clamp(gatheredBytes - sent.bytes / 2, 0, bytesUnderWay);
+                    : Math.clamp(gatheredBytes - sent.bytes / (flooded ? 2 : 16), 0, bytesUnderWay);
             windowBytes = windowAt(now) + sent.bytes;
+            long tookNanos = now - sent.sentNanos;
+            loneNanos = sent.isLone && tookNanos < STOPPED_NANOS ? tookNanos : Math.min(loneNanos, tookNanos);
+            boolean isSteadilyLate = tookNanos > LATE_NANOS && now - answeredNanos < WAIT_NANOS;
+            excess = isSteadilyLate ? Math.max(0, excess + sentSinceAnswer - 2) : 0;
+            sentSinceAnswer = 0;
             answeredNanos = now;
             lost = false;
             bytesWhenLate = lateSinceNanos.isPresent() ? bytesWhenLate : bytesUnderWay;
-            lateSinceNanos = now - sent.sentNanos > LATE_NANOS
-                    ? OptionalLong.of(lateSinceNanos.orElse(now))
-                    : OptionalLong.empty();
+            lateSinceNanos =
+                    tookNanos > LATE_NANOS ? OptionalLong.of(lateSinceNanos.orElse(now)) : OptionalLong.empty();
         }
     }
 
@@ -157,10 +179,12 @@ final class WriteWindow {
         private final Group group;
         private final long bytes;
         private final long sentNanos = clock.getAsLong();
+        private final boolean isLone;
 
         private Sent(Group group, long bytes) {
             this.group = group;
             this.bytes = bytes;
+            isLone = group.underWay.isEmpty() && !isFlooded(sentNanos);
         }
 
         void ended(boolean answered) {
@@ -257,7 +281,10 @@ final class WriteWindow {
     /** As {@link #admitsBeside}, for a bulk that {@link #isSmallAndLate}, whether or not {@link #admits} was asked. */
     synchronized boolean admitsSmallBeside(Backlog all) {
         long now = clock.getAsLong();
-        int most = isFlooded(now) ? ALWAYS_SMALL_BULKS : FLOOD_OF_SMALL_BULKS;
+        // A fault is a break, so what it gathers is no excess.
+        boolean isSwamped =
+                groups.values().stream().mapToInt(group -> group.excess).sum() > ALWAYS_SMALL_BULKS / 2;
+        int most = isFlooded(now) || isSwamped ? ALWAYS_SMALL_BULKS : FLOOD_OF_SMALL_BULKS;
         if (Math.min(all.smallBulks(), smallBulks * all.indices()) < most) {
             return true;
         }
@@ -315,6 +342,7 @@ final class WriteWindow {
         Sent sent = new Sent(group, bytes);
         group.underWay.addLast(sent);
         group.bytesUnderWay += bytes;
+        group.sentSinceAnswer++;
         return sent;
     }
 }

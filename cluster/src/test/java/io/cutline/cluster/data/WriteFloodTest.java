@@ -51,6 +51,7 @@ class WriteFloodTest {
     private final Map<String, Long> busyUntilNanos = new HashMap<>();
     private final ChildPool requests = MemoryPool.alone(MemoryUse.HTTP_REQUESTS, 120 << 20);
     private int slowness = 1;
+    private int transitMillis = 10;
     private long term = 1;
     private SimNode door;
     private Documents documents;
@@ -106,7 +107,7 @@ class WriteFloodTest {
         busyUntilNanos.put(node.self(), doneNanos);
         var done = new GroupCalls.Reply.Done(new GroupCalls.Result.Written(Collections.nCopies(writes, SAVED)), 0);
         CompletableFuture<GroupCalls.Reply> reply = new CompletableFuture<>();
-        node.schedule(Duration.ofNanos(doneNanos - now).plusMillis(10), () -> reply.complete(done));
+        node.schedule(Duration.ofNanos(doneNanos - now).plusMillis(transitMillis), () -> reply.complete(done));
         return reply;
     }
 
@@ -171,6 +172,36 @@ class WriteFloodTest {
                 .isEqualTo(3 * 5 * HIGHEST_BULK_RATE);
     }
 
+    @Test
+    void aBacklogThatShrinksOnlySlowlyGetsNothingRefused() {
+        cutOffFor(4);
+        assertThat(offer(HIGHEST_BULK_RATE * 8 / 10, 15).refused).isZero();
+    }
+
+    /** As with slow disks or long links. Fewer writes under way would not be answered any sooner. */
+    @ParameterizedTest
+    @ValueSource(ints = {800, 1700})
+    void aFloodOfGroupsThatAreSlowToAnswerEvenOneWriteIsServedAtTheirRate(int millis) {
+        transitMillis = millis;
+        offer(4 * HIGHEST_BULK_RATE, 20);
+        Tally flood = offer(4 * HIGHEST_BULK_RATE, 10);
+        sim.run(Duration.ofSeconds(4));
+        assertThat(flood.waits.size()).isGreaterThan(10 * HIGHEST_BULK_RATE * 9 / 10);
+        assertThat(flood.answeredWithin(Duration.ofMillis(millis + 1000)) + flood.refused)
+                .isEqualTo(10 * 4 * HIGHEST_BULK_RATE);
+    }
+
+    /** No write is alone in a flood, and one node cannot tell such a delay from the queue of others. */
+    @Test
+    void expectedToFailAFloodOfGroupsThatAllBecomeThatSlowMeanwhileIsServedAtTheirRate() {
+        offer(4 * HIGHEST_BULK_RATE, 5);
+        transitMillis = 1200;
+        offer(4 * HIGHEST_BULK_RATE, 20);
+        Tally flood = offer(4 * HIGHEST_BULK_RATE, 10);
+        sim.run(Duration.ofSeconds(4));
+        assertThat(flood.waits.size()).isBetween(1, 10 * HIGHEST_BULK_RATE / 2);
+    }
+
     private void cutOffFor(int seconds) {
         offer(HIGHEST_BULK_RATE / 4, 2);
         sim.network().isolate("door", List.of("n0", "n1"));
@@ -224,6 +255,17 @@ class WriteFloodTest {
         assertThat(flood.answeredWithin(Duration.ofSeconds(4)) + flood.refused).isEqualTo(flood.sent);
         assertThat(flood.waits.size()).isGreaterThan(5 * WRITES_PER_SECOND_OF_A_GROUP * 9 / 10);
         assertThat(other.answeredWithin(Duration.ofMillis(100))).isEqualTo(other.sent);
+    }
+
+    @Test
+    void aFloodOfSingleWritesToASlowGroupIsHeldOffFromItsStart() {
+        slowness = 20;
+        int capacity = WRITES_PER_SECOND_OF_A_GROUP / slowness;
+        Tally flood = offer(4 * capacity, 10, tally -> sendOne(0, tally));
+        sim.run(Duration.ofSeconds(4));
+
+        assertThat(flood.answeredWithin(Duration.ofSeconds(4)) + flood.refused).isEqualTo(flood.sent);
+        assertThat(flood.waits.size()).isGreaterThan(10 * capacity * 9 / 10);
     }
 
     @Test
