@@ -21,6 +21,11 @@ public interface Execution extends AutoCloseable {
     /** The memory that it holds on this node. */
     long heldBytes();
 
+    /** From any thread: the CPU that its own threads have taken so far, without that of its scans. */
+    default long ownCpuNanos() {
+        return 0;
+    }
+
     /** The work so far. */
     Stats stats();
 

@@ -236,7 +236,9 @@ public final class Admission {
     }
 
     private boolean beginsCold(Ticket ticket, Duration maxWait) {
-        return mayBeExcused(maxWait) && coldStart.excuses(ticket.sinceNanos, running(), now());
+        return mayBeExcused(maxWait)
+                && coldStart.excuses(ticket.sinceNanos, running(), now())
+                && coldStart.bears(ticket, List.of(shortLane, longLane), cores, now());
     }
 
     /** The query begins now or is refused, and either is final. Gives what tells it so, to be run without the lock. */
@@ -287,7 +289,7 @@ public final class Admission {
                 ticket.countedFor = null;
             }
             if (began) {
-                coldStart.noteEnd();
+                coldStart.noteEnd(ticket, now());
                 costs.asMap().merge(ticket.shape, new Cost(ticket.ranNanos, ticket.cpuNanos), Cost::towards);
             }
         }

@@ -1,7 +1,13 @@
 package io.cutline.exec.admission;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.ToLongFunction;
 
 /**
  * A node whose code is not yet compiled falls behind a load that it will serve with ease a few seconds later. So the first time
@@ -9,6 +15,8 @@ import java.util.OptionalLong;
  * goes for the backlog that an outage leaves. A real flood looks just the same at first, so this is bounded in work, and goes on
  * beyond its first seconds only until the queue has emptied or that bound is met. Clients that each wait for their answer can stay
  * under the bound for ever, so it also ends once the node has had the queries or the time to get warm. For the holder of {@link Admission}'s lock.
+ *
+ * <p>The backlog is both counted and weighed. Nothing may be known of its cost, but a few heavy queries can be minutes of work.
  */
 public final class ColdStart {
     private static final int WARM_AFTER_QUERIES = 2000;
@@ -21,6 +29,26 @@ public final class ColdStart {
 
     private static final double BACKLOG_NANOS = Duration.ofSeconds(6).toNanos();
 
+    /** What is hoped for after an outage, and from a shape whose first query ended within {@link #LASTS_NANOS}. */
+    private static final int SPEEDUP_TO_COME = 2;
+
+    /** One query of a shape may pay for what all the others will use, such as their columns. */
+    private static final int TELLING_QUERIES = 4;
+
+    /** @param cpuNanos that of the last few. A {@link Cost} follows too slowly for a node that is getting faster */
+    private record Ends(long firstNanos, long cpuNanos) {
+        Ends and(Ends later) {
+            return new Ends(firstNanos, (cpuNanos + later.cpuNanos) / 2);
+        }
+    }
+
+    private final Cache<Integer, Ends> endsByShape =
+            CacheBuilder.newBuilder().maximumSize(Admission.SHAPES_KEPT).build();
+
+    /** What a query of each shape cost when that was found to be a flood. */
+    private final Map<Integer, Long> floodNanos = new HashMap<>();
+
+    private long cpuSinceQueueNanos;
     private long ended;
     private long endedBeforeQueue;
     private OptionalLong queuedNanos = OptionalLong.empty();
@@ -39,7 +67,9 @@ public final class ColdStart {
         return new ColdStart(WARM_AFTER_QUERIES);
     }
 
-    void noteEnd() {
+    void noteEnd(Ticket ticket, long nowNanos) {
+        endsByShape.asMap().merge(ticket.shape, new Ends(nowNanos, ticket.cpuNanos), Ends::and);
+        cpuSinceQueueNanos += ticket.cpuNanos;
         ended++;
     }
 
@@ -57,6 +87,8 @@ public final class ColdStart {
         this.stuck = stuck;
         queuedNanos = OptionalLong.of(nowNanos);
         endedBeforeQueue = ended;
+        cpuSinceQueueNanos = 0;
+        floodNanos.clear();
         catchingUp = true;
     }
 
@@ -78,5 +110,52 @@ public final class ColdStart {
         boolean bearable = running - stuck < LEAST_BACKLOG + perNano * BACKLOG_NANOS;
         catchingUp &= bearable;
         return bearable;
+    }
+
+    /**
+     * For a query that this {@link #excuses}: whether it would end in time. It shares the cores, so no other delays it by more than
+     * its own cost. Unless its shape may be getting faster, those that wait count too. If they cannot be borne, the shape is
+     * a flood, and is excused no more until it has become much cheaper.
+     */
+    boolean bears(Ticket ticket, List<Lane> lanes, int cores, long nowNanos) {
+        List<Ticket> running =
+                lanes.stream().flatMap(lane -> lane.running.stream()).toList();
+        Ends ends = endsByShape.getIfPresent(ticket.shape);
+        // Until one has ended, they are taken to be half way.
+        long ownNanos = ends == null ? 2 * usedBySeveral(ticket.shape, running) : ends.cpuNanos;
+        if (ownNanos > floodNanos.getOrDefault(ticket.shape, Long.MAX_VALUE) / SPEEDUP_TO_COME) {
+            return false;
+        }
+        ToLongFunction<Ticket> delayBy =
+                other -> other.shape == ticket.shape ? ownNanos : Math.min(ownNanos, costOf(other));
+        double workNanos = running.stream().mapToLong(delayBy).sum()
+                * Math.max(0, 1 - (double) stuck / Math.max(1, running.size()));
+        boolean getsFaster = stuck > 0 || (ends != null && nowNanos - ends.firstNanos <= LASTS_NANOS);
+        if (!getsFaster) {
+            workNanos += (double) lanes.stream()
+                    .flatMap(Lane::waitingTickets)
+                    .mapToLong(delayBy)
+                    .sum();
+        }
+        double pace = (double) cpuSinceQueueNanos / Math.max(1, nowNanos - queuedNanos.orElseThrow());
+        boolean bearable = workNanos <= Math.max(cores, pace) * BACKLOG_NANOS * (getsFaster ? SPEEDUP_TO_COME : 1);
+        if (!bearable) {
+            floodNanos.put(ticket.shape, ownNanos);
+        }
+        return bearable;
+    }
+
+    private long costOf(Ticket ticket) {
+        Ends ends = endsByShape.getIfPresent(ticket.shape);
+        return ends == null ? ticket.usedSoFarNanos.getAsLong() : ends.cpuNanos;
+    }
+
+    private static long usedBySeveral(int shape, List<Ticket> running) {
+        long[] rising = running.stream()
+                .filter(ticket -> ticket.shape == shape)
+                .mapToLong(ticket -> ticket.usedSoFarNanos.getAsLong())
+                .sorted()
+                .toArray();
+        return rising.length < TELLING_QUERIES ? 0 : rising[rising.length - TELLING_QUERIES];
     }
 }

@@ -4,6 +4,7 @@ import java.util.LinkedHashSet;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SequencedSet;
+import java.util.stream.Stream;
 
 /**
  * The queries that share one {@link Window}, and those that wait for it. For the holder of {@link Admission}'s lock.
@@ -86,6 +87,10 @@ final class Lane {
 
     int waiting() {
         return ordinary.tickets.size() + light.tickets.size();
+    }
+
+    Stream<Ticket> waitingTickets() {
+        return Stream.concat(ordinary.tickets.stream(), light.tickets.stream());
     }
 
     Queue queueFor(Ticket ticket) {

@@ -2,6 +2,7 @@ package io.cutline.exec.admission;
 
 import io.cutline.core.rpc.Scheduler;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 
 /** One query's standing with {@link Admission}, whose lock guards it. It must be closed, whether or not it was admitted. */
 public final class Ticket implements AutoCloseable {
@@ -42,6 +43,7 @@ public final class Ticket implements AutoCloseable {
     volatile String countedFor;
 
     volatile long cpuNanos;
+    volatile LongSupplier usedSoFarNanos = () -> 0;
     private volatile long pausedNanos = READING;
 
     Ticket(Admission admission, int shape, long expectedNanos, long nowNanos) {
@@ -78,6 +80,11 @@ public final class Ticket implements AutoCloseable {
             pausedNanos = READING;
             admission.resume(this);
         }
+    }
+
+    /** Names what tells any thread, without a lock, how much CPU the query has at least taken. */
+    public void meterBy(LongSupplier usedNanos) {
+        usedSoFarNanos = usedNanos;
     }
 
     /** Says how much CPU the query took, before the ticket is closed. */

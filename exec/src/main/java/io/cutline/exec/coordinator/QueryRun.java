@@ -178,6 +178,11 @@ final class QueryRun implements Execution, OutputBuffer.Owner, IdleHolder {
     }
 
     @Override
+    public long ownCpuNanos() {
+        return task.usedNanos();
+    }
+
+    @Override
     public List<String> analysis() {
         return attempt.analysis.get();
     }

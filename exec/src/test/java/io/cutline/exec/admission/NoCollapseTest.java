@@ -174,6 +174,37 @@ class NoCollapseTest {
         });
     }
 
+    /** Many light queries end meanwhile, which says nothing of how soon as many heavy ones would. */
+    @ParameterizedTest
+    @ValueSource(ints = {1000, 2000})
+    void aFloodOfHeavyQueriesThatFreshNodesHaveNeverSeenIsAnsweredOrRefused(int cpuMillis) {
+        Seeds.run(4, 10, seed -> {
+            SimulatedLoad fresh = floodAfter(Duration.ZERO, new SimulatedLoad(seed, ColdStart::ofFreshNode), cpuMillis);
+            assertThat(millisAt(1, fresh.outcomes)).isLessThan(23_000);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {400, 1000})
+    void oneOfQueriesThatTheyHaveRunForAWhileWaitsHardlyLongerThanOnWarmNodes(int cpuMillis) {
+        Seeds.run(4, 10, seed -> {
+            SimulatedLoad fresh = floodAfter(ofSeconds(20), new SimulatedLoad(seed, ColdStart::ofFreshNode), cpuMillis);
+            SimulatedLoad warm = floodAfter(ofSeconds(20), new SimulatedLoad(seed), cpuMillis);
+            assertThat(millisAt(0.99, fresh.outcomes)).isLessThan(millisAt(0.99, warm.outcomes) + 1000);
+        });
+    }
+
+    private static SimulatedLoad floodAfter(Duration calm, SimulatedLoad load, int cpuMillis) {
+        List<Kind> heavy = List.of(new Kind(9, 1, cpuMillis));
+        load.local = true;
+        load.offer(List.of(LIGHT), 200, calm.plusSeconds(20));
+        load.offer(heavy, 0.4 * capacity(heavy), calm);
+        load.sim.run(calm);
+        load.offer(heavy, 4 * capacity(heavy), ofSeconds(20));
+        load.sim.run(ofSeconds(150));
+        return load;
+    }
+
     @Test
     void queriesThatAreStuckOnALostShardHoldUpNoOthers() {
         Seeds.run(4, 200, seed -> {

@@ -99,7 +99,7 @@ final class SimulatedLoad {
             ticket.admitted().whenComplete((_, refusal) -> {
                 long begunNanos = refusal == null ? sim.nowNanos() - sentNanos : -1;
                 (refusal == null
-                                ? ticket.turn().thenCompose(_ -> node.run(kind))
+                                ? ticket.turn().thenCompose(_ -> node.run(kind, ticket))
                                 : CompletableFuture.completedFuture(null))
                         .thenRun(() -> {
                             ticket.used((long) (coldness.applyAsDouble(sentNanos / 1e9)
@@ -166,23 +166,27 @@ final class SimulatedLoad {
             return deaf ? QueueDelay.NONE : queue.delay(sim.nowNanos());
         }
 
-        private CompletableFuture<Void> run(Kind kind) {
+        private CompletableFuture<Void> run(Kind kind, Ticket ticket) {
             if (kind.cpuMillis == 0) {
                 CompletableFuture<Void> failed = new CompletableFuture<>();
                 sim.after(Duration.ofSeconds(5), () -> failed.complete(null));
                 return failed;
             }
             long nanosEach = (long) (kind.cpuMillis * 1e6 / 4 * sim.random().nextDouble(0.5, 1.5));
-            return outage.thenCompose(_ -> stage(nanosEach)).thenCompose(_ -> stage(nanosEach));
+            List<Task> own = new ArrayList<>();
+            if (local) {
+                ticket.meterBy(() -> own.stream().mapToLong(Task::usedNanos).sum());
+            }
+            return outage.thenCompose(_ -> stage(nanosEach, own)).thenCompose(_ -> stage(nanosEach, own));
         }
 
-        private CompletableFuture<Void> stage(long nanosEach) {
-            CompletableFuture<Void> first = scan(nanosEach);
-            return CompletableFuture.allOf(first, scan(nanosEach));
+        private CompletableFuture<Void> stage(long nanosEach, List<Task> tasks) {
+            CompletableFuture<Void> first = scan(nanosEach, tasks);
+            return CompletableFuture.allOf(first, scan(nanosEach, tasks));
         }
 
         /** Asks the less busy of two replicas, and another if that one is unwell and late. */
-        private CompletableFuture<Void> scan(long nanos) {
+        private CompletableFuture<Void> scan(long nanos, List<Task> tasks) {
             Node worker = (local ? Stream.of(this) : Stream.of(anyNode(), anyNode()))
                     .min(Comparator.comparingInt(node -> node.open))
                     .orElseThrow();
@@ -190,7 +194,7 @@ final class SimulatedLoad {
             worker.open++;
             sim.after(
                     HOP,
-                    () -> worker.start(nanos)
+                    () -> worker.start(nanos, tasks)
                             .thenAccept(delay -> sim.after(HOP, () -> {
                                 worker.open--;
                                 admission.heard(worker.name, delay);
@@ -199,15 +203,16 @@ final class SimulatedLoad {
             if (worker.slowness > 1) {
                 sim.after(HEDGE_AFTER, () -> {
                     if (!page.isDone()) {
-                        scan(nanos).thenRun(() -> page.complete(null));
+                        scan(nanos, tasks).thenRun(() -> page.complete(null));
                     }
                 });
             }
             return page;
         }
 
-        private CompletableFuture<QueueDelay> start(long nanos) {
+        private CompletableFuture<QueueDelay> start(long nanos, List<Task> tasks) {
             Request request = new Request();
+            tasks.add(request.task);
             request.leftNanos = (long) (nanos * slowness * coldness.applyAsDouble(sim.nowNanos() / 1e9));
             queue.add(request, request.task, sim.nowNanos());
             dispatch();

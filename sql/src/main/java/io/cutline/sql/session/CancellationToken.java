@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /** Ends one statement early, when its client cancels it or its time runs out. */
@@ -123,6 +124,10 @@ final class CancellationToken implements AutoCloseable {
     void checkpoint() {
         check();
         Thread.yield();
+    }
+
+    void meterBy(LongSupplier usedNanos) {
+        ticket.ifPresent(held -> held.meterBy(usedNanos));
     }
 
     void used(long cpuNanos) {

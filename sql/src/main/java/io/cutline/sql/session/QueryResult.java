@@ -99,6 +99,7 @@ final class QueryResult implements Result {
         this.columns = columns;
         this.watch = watch;
         this.owner = owner;
+        watch.meterBy(run.execution()::ownCpuNanos);
         watch.onCancel(run::cancel);
     }
 
