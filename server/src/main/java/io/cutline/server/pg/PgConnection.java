@@ -45,7 +45,13 @@ final class PgConnection {
     /** Whether the last Parse has been followed only by a Bind of its statement, so that the client cannot know the columns. */
     private boolean undescribed;
 
-    private String lastParsed = "";
+    private record Parse(String name, List<Optional<PgType>> declared) {}
+
+    private Parse lastParse = new Parse("", List.of());
+
+    /** Whether the last Parse's statement has been described, and nothing but a Flush has followed. */
+    private boolean justDescribed;
+
     private char lastType;
 
     /** A portal whose description waits for the next message. If that runs it, the columns can be those of its cut. */
@@ -109,6 +115,7 @@ final class PgConnection {
                 describeAtLast();
             }
             undescribed &= type == 'B' || type == 'D';
+            justDescribed &= type == 'H' || type == 'P';
             switch (type) {
                 case 'Q' -> query(message.lastString());
                 case 'P' -> parse(message);
@@ -129,6 +136,7 @@ final class PgConnection {
         } catch (RuntimeException | StackOverflowError e) {
             toDescribe = Optional.empty();
             undescribed = false;
+            justDescribed = false;
             fail(CutlineException.of(e));
             state = isSimple(type) ? State.BUSY : State.SKIPPING;
         }
@@ -171,9 +179,17 @@ final class PgConnection {
             declared.add(PgType.declared(message.int32()));
         }
         message.requireEnd();
-        statements.prepare(name, sql, declared);
-        undescribed = true;
-        lastParsed = name;
+        Parse parse = new Parse(name, declared);
+        // asyncpg parses its unnamed statement twice, and reads the rows by the first description. So that must hold.
+        if (!(justDescribed
+                && name.isEmpty()
+                && parse.equals(lastParse)
+                && statements.get(name).sql().equals(sql))) {
+            statements.prepare(name, sql, declared);
+            undescribed = true;
+        }
+        justDescribed = false;
+        lastParse = parse;
         out.signal(Signal.PARSE_COMPLETE);
     }
 
@@ -181,7 +197,8 @@ final class PgConnection {
         String name = message.string();
         String statementName = message.string();
         Statement statement = statements.use(statementName);
-        undescribed &= statementName.equals(lastParsed) && statement.prepared().isQuery();
+        undescribed &=
+                statementName.equals(lastParse.name()) && statement.prepared().isQuery();
         sql = statement.sql();
         List<Object> values =
                 portals.charging(charge -> Parameters.read(message, statement, session.timeZone(), charge));
@@ -249,6 +266,7 @@ final class PgConnection {
             describe(portals.get(name));
         } else {
             Statement statement = statements.get(name);
+            justDescribed = name.equals(lastParse.name());
             out.parameterDescription(statement.wireTypes());
             describeRows(columnsOf(statement), Formats.TEXT);
         }

@@ -63,6 +63,19 @@ class PgProtocolTest {
     }
 
     @Test
+    void aStatementThatIsParsedAgainRightAfterItsDescriptionIsHeldToThat() throws IOException {
+        client.send('P', "", "rows 1", (short) 0).send('D', 'S', "").send('H');
+        assertThat(client.parseAndBind("", "rows 1").send('E', "", 0).sync()).endsWith("D(0) C(SELECT 1) Z(I)");
+        assertThat(sessions.preparations).hasValue(1);
+
+        client.send('D', 'S', "").send('H');
+        assertThat(client.parseAndBind("", "rows 2").send('E', "", 0).sync()).endsWith("C(SELECT 2) Z(I)");
+        client.send('D', 'S', "").sync();
+        client.parseAndBind("", "rows 2").sync();
+        assertThat(sessions.preparations).hasValue(3);
+    }
+
+    @Test
     void readyReportsTheTransaction() throws IOException {
         assertThat(client.query("BEGIN")).isEqualTo("C(BEGIN) Z(T)");
         assertThat(client.send('E', "missing", 0).sync()).isEqualTo("E(ERROR,34000) Z(E)");

@@ -1,0 +1,13 @@
+# asyncpg read values under the wrong columns when an alias moved
+
+Found by a model's independent test of the drivers. With `statement_cache_size=0`, 16 of about 4,000 answers were wrong in 59 moves of an alias.
+
+**How it showed.** `quantity` had the value of `cents`, with no error (`repro/asyncpg_reads_the_wrong_columns.py`).
+
+**The cause.** That driver parses and describes its unnamed statement, parses it again without a Sync, and decodes by the first description. PostgreSQL's locks keep the columns. Here the second Parse planned anew, for a client that was taken to know none.
+
+**The fix.** A Parse that repeats the statement which has just been described keeps that statement. If its columns have changed, it fails as any prepared statement does, with 0A000.
+
+**The test.** `PgProtocolTest.aStatementThatIsParsedAgain…`.
+
+**The cost.** Such a query gets that error where PostgreSQL would have made the change wait.
