@@ -12,6 +12,7 @@ import io.cutline.exec.Execution;
 import io.cutline.sql.CutReport;
 import io.cutline.sql.Prepared;
 import io.cutline.sql.Result;
+import io.cutline.sql.ResultTypeChanged;
 import io.cutline.sql.Session;
 import io.cutline.sql.Sessions;
 import io.cutline.sql.parse.Declared;
@@ -65,6 +66,11 @@ public final class FakeSessions implements Sessions {
                         .toList());
             }
             return text.matches("rows.*|block") ? Optional.of(List.of(new Column("n", Type.BIGINT))) : Optional.empty();
+        }
+
+        @Override
+        public boolean isQuery() {
+            return text.matches("rows (changed|unavailable)");
         }
 
         @Override
@@ -139,6 +145,11 @@ public final class FakeSessions implements Sessions {
         @Override
         public Result execute(Prepared statement, List<Object> values) {
             FakePrepared fake = (FakePrepared) statement;
+            if (fake.text().equals("rows changed")) {
+                throw new ResultTypeChanged();
+            } else if (fake.text().equals("rows unavailable")) {
+                throw ErrorCode.UNAVAILABLE.error("no cut");
+            }
             status = switch (fake.text()) {
                 case "BEGIN" -> Status.IN_TRANSACTION;
                 case "COMMIT" -> Status.IDLE;

@@ -9,6 +9,7 @@ import io.cutline.server.pg.Output.Signal;
 import io.cutline.sql.CopyResult;
 import io.cutline.sql.CursorCommand;
 import io.cutline.sql.Result;
+import io.cutline.sql.ResultTypeChanged;
 import io.cutline.sql.Session;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -53,6 +54,9 @@ final class PgConnection {
     private boolean justDescribed;
 
     private char lastType;
+
+    /** Whether BindComplete waits for the next message, since only a run shows whether a statement's columns still hold. */
+    private boolean binding;
 
     /** A portal whose description waits for the next message. If that runs it, the columns can be those of its cut. */
     private Optional<Portal> toDescribe = Optional.empty();
@@ -112,6 +116,7 @@ final class PgConnection {
     private void attempt(char type, Message message) {
         try {
             if (type != 'E') {
+                completeBind();
                 describeAtLast();
             }
             undescribed &= type == 'B' || type == 'D';
@@ -134,6 +139,9 @@ final class PgConnection {
         } catch (ClientGone gone) {
             throw gone;
         } catch (RuntimeException | StackOverflowError e) {
+            // postgres.js prepares a statement again only if this error answers its Bind.
+            binding &= !(e instanceof ResultTypeChanged);
+            completeBind();
             toDescribe = Optional.empty();
             undescribed = false;
             justDescribed = false;
@@ -222,7 +230,17 @@ final class PgConnection {
             start(portals.get(name), undescribed).result().suspend();
             undescribed = false;
         }
-        out.signal(Signal.BIND_COMPLETE);
+        binding = true;
+        if (undescribed || !name.isEmpty() || !statement.prepared().isQuery()) {
+            completeBind();
+        }
+    }
+
+    private void completeBind() {
+        if (binding) {
+            binding = false;
+            out.signal(Signal.BIND_COMPLETE);
+        }
     }
 
     /** Starts a query that has been bound. */
@@ -243,7 +261,11 @@ final class PgConnection {
     private Portal described(String name) {
         if (toDescribe.isPresent() && name.isEmpty()) {
             start(toDescribe.get(), true);
+        } else if (binding && name.isEmpty()) {
+            sql = portals.get(name).statement().orElseThrow().sql();
+            start(portals.get(name), false);
         }
+        completeBind();
         describeAtLast();
         return portals.get(name);
     }

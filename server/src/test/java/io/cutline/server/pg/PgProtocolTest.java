@@ -76,6 +76,17 @@ class PgProtocolTest {
     }
 
     @Test
+    void onlyAChangeOfColumnsFailsABind() throws IOException {
+        client.send('P', "s", "rows changed", (short) 0)
+                .send('P', "t", "rows unavailable", (short) 0)
+                .sync();
+        for (String name : List.of("s", "t")) {
+            client.send('B', "", name, (short) 0, (short) 0, (short) 0).send('E', "", 0);
+            assertThat(client.sync()).startsWith(name.equals("s") ? "E(ERROR,0A000" : "2 E(ERROR");
+        }
+    }
+
+    @Test
     void readyReportsTheTransaction() throws IOException {
         assertThat(client.query("BEGIN")).isEqualTo("C(BEGIN) Z(T)");
         assertThat(client.send('E', "missing", 0).sync()).isEqualTo("E(ERROR,34000) Z(E)");
