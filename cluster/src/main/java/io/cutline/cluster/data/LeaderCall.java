@@ -11,6 +11,7 @@ import io.cutline.net.state.Catalog;
 import io.cutline.net.state.GroupInfo;
 import io.cutline.net.state.IndexInfo;
 import io.cutline.net.state.LeaderTime;
+import io.cutline.shard.Write;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashSet;
@@ -63,6 +64,9 @@ final class LeaderCall {
     private final CompletableFuture<GroupCalls.Result> result = new CompletableFuture<>();
     private final long deadlineNanos;
     private GroupCalls.Operation operation;
+    /** The index's, at the last attempt. */
+    private int epoch;
+
     private boolean hasWaited;
     private long slowestReplyNanos;
     private Duration retryPause = Duration.ofMillis(2);
@@ -83,6 +87,7 @@ final class LeaderCall {
         this.afterWait = afterWait;
         this.context = context;
         this.index = index;
+        this.epoch = index.epoch();
         this.group = group;
         this.operation = operation;
         this.deadlineNanos = context.scheduler().nanoTime() + GIVE_UP_AFTER.toNanos();
@@ -111,7 +116,9 @@ final class LeaderCall {
         Optional<GroupInfo> placement = placement();
         if (placement.isEmpty()) {
             // Never "no such index": the client's name may mean another by now, or a template may make one.
-            giveUp("its index was deleted or replaced");
+            giveUp("its index was deleted or replaced, or the group has started empty");
+        } else if (!outlastsAcceptedLosses(placement.get())) {
+            giveUp("a loss of writes was accepted meanwhile");
         } else if (context.catalog()
                 .state()
                 .index(index.name())
@@ -267,9 +274,33 @@ final class LeaderCall {
         return context.catalog()
                 .state()
                 .index(index.name())
-                .filter(now -> now.uuid().equals(index.uuid()) && now.epoch() == index.epoch())
+                .filter(now -> now.uuid().equals(index.uuid()))
                 .map(now -> now.groupOf(group.firstShard()))
                 .filter(now -> now.id().equals(group.id()));
+    }
+
+    /** An accepted loss voids the index's sequence numbers. A group that it has rescued may not know what it had applied. */
+    private boolean outlastsAcceptedLosses(GroupInfo placed) {
+        int before = epoch;
+        epoch = context.catalog()
+                .state()
+                .index(index.name())
+                .map(IndexInfo::epoch)
+                .orElse(before);
+        return epoch == before
+                || switch (operation) {
+                    case GroupCalls.Operation.Get _, GroupCalls.Operation.Count _, GroupCalls.Operation.GetMapping _ ->
+                        true;
+                    case GroupCalls.Operation.ListPins _, GroupCalls.Operation.ListTombstones _ -> false;
+                    case GroupCalls.Operation.Apply apply ->
+                        (unansweredAfter.isEmpty()
+                                        || placed.rescue().number()
+                                                == group.rescue().number())
+                                && apply.shards().stream()
+                                        .flatMap(shard -> shard.writes().stream())
+                                        .noneMatch(write ->
+                                                write instanceof Write.Pinning || write instanceof Write.Renumber);
+                };
     }
 
     private Duration timeLeft() {

@@ -1,0 +1,17 @@
+# A waiting request got 503 when a loss was accepted in its index
+
+Found by a model's reading of the code, and staged in a simulation.
+
+**How it showed.** A write, `GET` or `_count` was waiting for its leader, and `accept-data-loss` began the index's next epoch. The request failed at once, and said that its index was deleted. That also struck sound groups, which hold an election at each new epoch.
+
+**The cause.** `LeaderCall` took another epoch for another index.
+
+**The fix.** The call goes on, as one that began a moment later would. It still fails, with the true reason, in three cases:
+
+- It carries sequence numbers, which the new epoch voids.
+- It is a write with an unanswered attempt, and its own group was rescued. That may not know what it has applied, and could apply the write twice.
+- Its group was replaced by an empty one.
+
+**The test.** `CallAcrossEpochsTest`.
+
+**The cost.** None.
