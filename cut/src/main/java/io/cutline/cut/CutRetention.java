@@ -84,14 +84,13 @@ final class CutRetention {
         // numbers, while
         // a leader is slow to apply an entry.
         List<DatedCut> onOffer = board.onOffer();
-        history.need(oldestNumbers(onOffer.stream()));
         recent.need(idsOf(onOffer));
         List<DatedCut> held = Stream.concat(board.inUse().stream(), recent.step().stream())
                 .filter(dated -> isOlder(dated, isSparing() ? LEASE_SPARINGLY_FROM_AGE : LEASE_FROM_AGE))
                 .sorted(Comparator.comparingLong(dated -> dated.cut().id()))
                 .toList();
         hold(oldestNumbers(held.stream()), idsOf(held));
-        history.step(outOfTouch(onOffer));
+        history.step(oldestNumbers(onOffer.stream()), outOfTouch(onOffer));
         long passOnNanos = PASS_ON_FOR_NANOS + (isSparing() ? REPEAT_AFTER_NANOS : 0);
         heard.values().removeIf(old -> scheduler.nanoTime() - old.atNanos() > passOnNanos);
         Map<Integer, Map<UUID, Cut.Numbers>> byHops = new TreeMap<>(Comparator.reverseOrder());
@@ -160,7 +159,7 @@ final class CutRetention {
                 .filter(node -> !node.up())
                 .map(NodeInfo::name)
                 .collect(Collectors.toCollection(HashSet::new));
-        if (!onOffer.isEmpty() && isOlder(onOffer.getLast(), LEASE_FROM_AGE)) {
+        if (onOffer.isEmpty() || isOlder(onOffer.getLast(), LEASE_FROM_AGE)) {
             away.add(transport.self());
         }
         return away;

@@ -6,19 +6,27 @@ import io.cutline.net.state.IndexInfo;
 import io.cutline.shard.Shard;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
-import java.util.function.ObjLongConsumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * How far back this node's replicas stay readable: to the oldest numbers that were needed of late, or may be needed unbeknown to it.
  *
  * <p>A node that is out of touch cannot say which cuts it holds, and silence does not tell a dead one from a paused one. So what was
- * needed when it went is kept as a precaution. Nobody may ever ask for that, so it is bounded in time, in memory and on disk.
+ * needed when it went is kept as a precaution. Nobody may ever ask for that, so it is bounded in time, in memory and on disk. A node
+ * that has just started cannot tell what was needed, and takes that to be all that its replicas have.
+ *
+ * <p>A cut that is known to be held is given up only if its rows outgrow the node's room, and after every precaution.
  *
  * <p>Time is counted in steps of about a second, so nothing runs out while this node is itself paused.
  */
@@ -35,7 +43,13 @@ final class KeptHistory {
     /** Each step replaces the lease, so this need only outlast a pause. */
     private static final Duration LEASE = Duration.ofDays(1);
 
+    /** The room in memory allows each row nearly three times what it was seen to take. A cut that is known to be held may use that margin. */
+    static final int MARGIN = 3;
+
     private static final String HOLDER = "cuts";
+
+    /** So that a full disk can still be backed up. It is part of what a disk keeps in reserve. */
+    private static final long LEAST_DISK_BYTES = 64 << 20;
 
     private static final class Precaution {
         final Map<UUID, Cut.Numbers> numbers;
@@ -59,11 +73,13 @@ final class KeptHistory {
     private final Catalog catalog;
     private final LocalShards shards;
     private final Deque<Map<UUID, Cut.Numbers>> recent = new ArrayDeque<>();
+    private final Deque<Map<UUID, Cut.Numbers>> recentOffers = new ArrayDeque<>();
     /** Oldest first. */
     private final Deque<Precaution> precautions = new ArrayDeque<>();
 
     private Map<UUID, Cut.Numbers> neededNow = Map.of();
     private Set<String> wereAway = Set.of();
+    private boolean hasHadCut;
 
     KeptHistory(Catalog catalog, LocalShards shards) {
         this.catalog = catalog;
@@ -75,19 +91,45 @@ final class KeptHistory {
     }
 
     /** @param away the nodes that are out of touch, which may include this one */
-    void step(Set<String> away) {
-        recent.add(neededNow);
-        neededNow = Map.of();
-        if (recent.size() > RECENT_STEPS) {
-            recent.removeFirst();
+    void step(Map<UUID, Cut.Numbers> onOffer, Set<String> away) {
+        if (!hasHadCut) {
+            Map<UUID, Cut.Numbers> everything = everything();
+            need(everything);
+            hasHadCut = !onOffer.isEmpty() && !everything.isEmpty();
         }
-        Map<UUID, Cut.Numbers> needed = oldest(recent.stream());
-        reviewPrecautions(away, needed);
-        forEachReplica(Cut.older(needed, precautionary()), (replica, seqNo) -> replica.lease(HOLDER, seqNo, LEASE));
+        Map<UUID, Cut.Numbers> offered = slide(recentOffers, onOffer);
+        Map<UUID, Cut.Numbers> needed = Cut.older(offered, slide(recent, neededNow));
+        neededNow = Map.of();
+        LocalShards.Room room = shards.room();
+        reviewPrecautions(away, needed, room);
+        Map<UUID, Cut.Numbers> wanted = Cut.older(needed, precautionary());
+        Map<UUID, Cut.Numbers> kept =
+                partOfRoom(indices(), wanted, room, MARGIN) <= 1 ? wanted : Cut.older(offered, shortened(wanted, room));
+        for (IndexInfo index : indices()) {
+            replicasOf(index).forEach((shard, replica) -> replica.lease(HOLDER, seqNoIn(kept, index, shard), LEASE));
+        }
     }
 
-    private void reviewPrecautions(Set<String> away, Map<UUID, Cut.Numbers> needed) {
-        LocalShards.Room room = shards.room();
+    /** Gives the oldest in the window. */
+    private static Map<UUID, Cut.Numbers> slide(Deque<Map<UUID, Cut.Numbers>> window, Map<UUID, Cut.Numbers> newest) {
+        window.add(newest);
+        if (window.size() > RECENT_STEPS) {
+            window.removeFirst();
+        }
+        return oldest(window.stream());
+    }
+
+    private Map<UUID, Cut.Numbers> everything() {
+        Map<UUID, Cut.Numbers> all = new LinkedHashMap<>();
+        for (IndexInfo index : indices()) {
+            long[] seqNos = new long[index.settings().shards()];
+            Arrays.fill(seqNos, -1);
+            all.put(index.uuid(), new Cut.Numbers(index.epoch(), seqNos));
+        }
+        return all;
+    }
+
+    private void reviewPrecautions(Set<String> away, Map<UUID, Cut.Numbers> needed, LocalShards.Room room) {
         precautions.forEach(precaution -> precaution.step(away));
         Set<String> gone = new HashSet<>(away);
         gone.removeAll(wereAway);
@@ -96,7 +138,7 @@ final class KeptHistory {
             precautions.add(new Precaution(needed, gone, room.diskBytes()));
         }
         precautions.removeIf(each -> each.stepsLeft == 0 || room.diskBytes() <= each.diskBytesAtStart / 2);
-        while (!precautions.isEmpty() && writesSince(precautionary()) > room.writes()) {
+        while (!precautions.isEmpty() && partOfRoom(indices(), precautionary(), room, 1) > 1) {
             precautions.removeFirst();
         }
     }
@@ -109,22 +151,57 @@ final class KeptHistory {
         return all.reduce(Cut::older).orElse(Map.of());
     }
 
-    /** Each can have superseded one row. */
-    private long writesSince(Map<UUID, Cut.Numbers> numbers) {
-        long[] writes = {0};
-        forEachReplica(numbers, (replica, seqNo) -> writes[0] += Math.max(0, replica.maxSeqNo() - seqNo));
-        return writes[0];
+    /** Of memory or of the disk, whichever is more. */
+    private double partOfRoom(
+            Collection<IndexInfo> indices, Map<UUID, Cut.Numbers> numbers, LocalShards.Room room, int margin) {
+        double rows = 0;
+        double bytes = 0;
+        for (IndexInfo index : indices) {
+            for (Map.Entry<Integer, Shard> replica : replicasOf(index).entrySet()) {
+                Shard.History history = replica.getValue().historyFrom(seqNoIn(numbers, index, replica.getKey()));
+                rows += (double) history.rows();
+                bytes += (double) history.diskBytes();
+            }
+        }
+        return Math.max(
+                rows / margin / (double) room.rows(), bytes / (double) Math.max(room.diskBytes(), LEAST_DISK_BYTES));
+    }
+
+    /** The index that keeps most loses the oldest eighth of that. A lease names only its oldest cut, and may hide younger ones that fit. */
+    private Map<UUID, Cut.Numbers> shortened(Map<UUID, Cut.Numbers> numbers, LocalShards.Room room) {
+        Map<UUID, Cut.Numbers> shorter = new LinkedHashMap<>(numbers);
+        indices().stream()
+                .max(Comparator.comparingDouble(index -> partOfRoom(List.of(index), numbers, room, MARGIN)))
+                .ifPresent(index -> {
+                    long[] seqNos = new long[index.settings().shards()];
+                    replicasOf(index).forEach((shard, replica) -> {
+                        long newest = replica.maxSeqNo();
+                        long from = Math.min(
+                                newest,
+                                replica.historyFrom(seqNoIn(numbers, index, shard))
+                                        .seqNo());
+                        seqNos[shard] = from + Math.ceilDiv(newest - from, 8);
+                    });
+                    shorter.put(index.uuid(), new Cut.Numbers(index.epoch(), seqNos));
+                });
+        return shorter;
+    }
+
+    private Collection<IndexInfo> indices() {
+        return catalog.state().indices().values();
+    }
+
+    /** By shard. */
+    private Map<Integer, Shard> replicasOf(IndexInfo index) {
+        Map<Integer, Shard> replicas = new LinkedHashMap<>();
+        IntStream.range(0, index.settings().shards())
+                .forEach(shard -> shards.opened(index, shard).ifPresent(replica -> replicas.put(shard, replica)));
+        return replicas;
     }
 
     /** A replica for which there is no number gets the highest of all, which keeps nothing. */
-    private void forEachReplica(Map<UUID, Cut.Numbers> indices, ObjLongConsumer<Shard> action) {
-        for (IndexInfo index : catalog.state().indices().values()) {
-            Cut.Numbers numbers = indices.get(index.uuid());
-            boolean known = numbers != null && numbers.epoch() == index.epoch();
-            for (int shard = 0; shard < index.settings().shards(); shard++) {
-                long seqNo = known ? numbers.seqNos()[shard] : Long.MAX_VALUE;
-                shards.opened(index, shard).ifPresent(replica -> action.accept(replica, seqNo));
-            }
-        }
+    private static long seqNoIn(Map<UUID, Cut.Numbers> indices, IndexInfo index, int shard) {
+        Cut.Numbers numbers = indices.get(index.uuid());
+        return numbers != null && numbers.epoch() == index.epoch() ? numbers.seqNos()[shard] : Long.MAX_VALUE;
     }
 }

@@ -149,6 +149,51 @@ class CutRetentionTest {
         assertDroppedAfter(15);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 90})
+    void aReplicaThatRestartsKeepsWhatASilentHolderMayNeed(int secondsCutOff) {
+        pauseHolder();
+        world.sim.network().isolate(REPLICA, world.nodes);
+        world.start(REPLICA);
+        assertKeptFor(secondsCutOff);
+        world.sim.network().heal();
+        assertKeptFor(300);
+        list(HOLDER, true);
+        world.node(HOLDER).resume();
+        assertKeptFor(60);
+        lease.close();
+        assertDroppedAfter(45);
+    }
+
+    @Test
+    void soDoesOneThatRestartsOutOfItsHoldersReach() {
+        world.sim.run(Duration.ofSeconds(40));
+        world.sim.network().isolate(REPLICA, world.nodes);
+        world.start(REPLICA);
+        assertKeptFor(120);
+        world.sim.network().heal();
+        assertKeptFor(120);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aHeldCutThatOutgrowsTheRoomIsGivenUpAndAYoungerOneIsNot(boolean onDisk) {
+        assertKeptFor(100);
+        try (CutLease younger =
+                world.cuts(HOLDER).acquire(world.wanted(false, "b")).join()) {
+            long rows = newest() - held + 20;
+            replica.bytesPerRow = onDisk ? 1 << 20 : 0;
+            room = onDisk
+                    ? new LocalShards.Room(room.rows(), rows << 20)
+                    : new LocalShards.Room(rows / KeptHistory.MARGIN, 0);
+            assertKeptFor(15);
+            assertDroppedAfter(10);
+            held = younger.cut().seqNos(b)[0];
+            assertKeptFor(60);
+            assertDroppedAfter(60);
+        }
+    }
+
     @Test
     void nothingIsKeptForASilentHolderThatMemoryHasNoRoomFor() {
         pauseHolder();
@@ -159,9 +204,9 @@ class CutRetentionTest {
     @Test
     void nothingIsKeptForASilentHolderOnceHalfTheSpareDiskHasGone() {
         pauseHolder();
-        room = new LocalShards.Room(room.writes(), 501);
+        room = new LocalShards.Room(room.rows(), 501);
         assertKeptFor(5);
-        room = new LocalShards.Room(room.writes(), 500);
+        room = new LocalShards.Room(room.rows(), 500);
         assertDroppedAfter(2);
     }
 }

@@ -14,6 +14,8 @@ final class ModelShard {
     final Shard shard;
     private final CutWorld world;
     private final Map<Object, Lease> leases = new HashMap<>();
+    long bytesPerRow;
+    private long floor = -1;
 
     ModelShard(CutWorld world, LongSupplier maxSeqNo) {
         this.world = world;
@@ -23,6 +25,7 @@ final class ModelShard {
                 (_, method, arguments) -> switch (method.getName()) {
                     case "maxSeqNo" -> maxSeqNo.getAsLong();
                     case "lease" -> lease(arguments[0], (Long) arguments[1], (Duration) arguments[2]);
+                    case "historyFrom" -> historyFrom((Long) arguments[0], maxSeqNo.getAsLong());
                     case "equals" -> isOwn(arguments[0]);
                     default -> method.invoke(this, arguments);
                 });
@@ -33,15 +36,24 @@ final class ModelShard {
         return other == shard;
     }
 
+    /** Every write supersedes a row. */
+    private Shard.History historyFrom(long seqNo, long maxSeqNo) {
+        long from = Math.max(seqNo, floor);
+        long rows = from < maxSeqNo ? maxSeqNo - from : 0;
+        return new Shard.History(from, rows, rows * bytesPerRow);
+    }
+
     private Lease lease(Object holder, long seqNo, Duration duration) {
+        // A real shard keeps all for its first minute, by when it has been given a number.
+        floor = seqNo == Long.MAX_VALUE ? floor : Math.max(floor, seqNo);
         return leases.put(holder, new Lease(seqNo, world.sim.nowNanos() + duration.toNanos()));
     }
 
-    /** The lowest number that is leased just now, or the highest of all if none is. */
+    /** The lowest number that is leased just now and was never let go, or the highest of all if none is. */
     long leased() {
         return leases.values().stream()
                 .filter(lease -> lease.untilNanos() > world.sim.nowNanos())
-                .mapToLong(Lease::seqNo)
+                .mapToLong(lease -> Math.max(floor, lease.seqNo()))
                 .reduce(Long.MAX_VALUE, Math::min);
     }
 }

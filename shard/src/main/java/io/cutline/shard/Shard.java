@@ -82,6 +82,12 @@ public interface Shard extends AutoCloseable {
      */
     void lease(String holder, long seqNo, Duration duration);
 
+    /** What is kept beside the present documents, so that every number from {@code seqNo} on can be read. */
+    record History(long seqNo, long rows, long diskBytes) {}
+
+    /** From the lowest readable number, if that is higher. It is an estimate of what has been superseded since the shard opened. Never waits. */
+    History historyFrom(long seqNo);
+
     ShardPins pins();
 
     /** Makes every entry applied so far durable. Slow, but holds up neither writes nor readers. Free when nothing has changed. */

@@ -10,7 +10,7 @@ import io.cutline.core.memory.Turns;
  *
  * @param entries for the entries that they are applying
  * @param outcomes for their {@link RecentOutcomes}
- * @param supersededRows how many they may keep for cuts that nobody is known to hold
+ * @param supersededRows how many they may keep for old cuts
  */
 record GroupMemory(Turns entries, Shares outcomes, long supersededRows) {
     /** Its number, its mark, its id's bits in a filter, and its place in a commit's side table. */

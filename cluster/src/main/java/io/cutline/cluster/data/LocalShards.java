@@ -24,8 +24,8 @@ public interface LocalShards {
         return shard(index.uuid(), index.epoch(), shard);
     }
 
-    /** What this node can spare for history: memory for the rows that so many writes supersede, and disk. */
-    record Room(long writes, long diskBytes) {}
+    /** What this node can spare for history: memory for so many superseded rows, and disk. */
+    record Room(long rows, long diskBytes) {}
 
     /** Never waits for the disk. */
     default Room room() {

@@ -49,6 +49,7 @@ final class LuceneShard implements Shard, LiveShard {
     private final SegmentWriter writer;
     private final ShardState state;
     private final Retention retention;
+    private final Churn churn = new Churn();
     private final Upkeep upkeep;
     private final StoredPins pins;
     private final EpochFiles epochFiles;
@@ -228,6 +229,13 @@ final class LuceneShard implements Shard, LiveShard {
     }
 
     @Override
+    public History historyFrom(long seqNo) {
+        long from = Math.max(seqNo, retention.floor());
+        long rows = churn.since(from);
+        return new History(from, rows, rows * upkeep.bytesPerEntry());
+    }
+
+    @Override
     public ShardPins pins() {
         return pins;
     }
@@ -351,6 +359,7 @@ final class LuceneShard implements Shard, LiveShard {
         // An epoch may begin below a number that earlier ticks have passed.
         retention.lease("numberings", needed, now + 1);
         retention.advance(needed, now);
+        churn.sample(retention.floor(), maxSeqNo(), count());
         if (now - flushDueNanos >= 0
                 || workshop.memtables().pressureOn(chargeMemtables(), 0) != MemtableMemory.Pressure.NONE) {
             queueFlush();

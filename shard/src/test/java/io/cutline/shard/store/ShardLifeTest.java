@@ -91,6 +91,26 @@ class ShardLifeTest {
     }
 
     @Test
+    void aLeaseCostsWhatWasSupersededSinceItsNumber() throws IOException {
+        one.put(0, 100);
+        one.shard.lease("held", 99, Duration.ofHours(1));
+        one.settle(1);
+        one.put(100, 200);
+        one.settle(1);
+        assertThat(one.shard.historyFrom(99)).isEqualTo(new Shard.History(99, 0, 0));
+        for (int round = 0; round < 50; round++) {
+            one.put(0, 10);
+            one.settle(2);
+        }
+        one.shard.commit();
+        Shard.History whole = one.shard.historyFrom(-1);
+        assertThat(whole.seqNo()).isEqualTo(99);
+        assertThat(whole.rows()).isEqualTo(500);
+        assertThat(whole.diskBytes()).isGreaterThan(500);
+        assertThat(one.shard.historyFrom(499).rows()).isBetween(160L, 200L);
+    }
+
+    @Test
     void aFlushLeavesOutOnlyTheRowsThatNoLeaseCanSee() throws IOException {
         one.put(0, 10);
         one.put(0, 10);
