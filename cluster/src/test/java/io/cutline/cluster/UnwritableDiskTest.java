@@ -19,6 +19,29 @@ class UnwritableDiskTest {
     Path root;
 
     @Test
+    void aReplicaThatKeepsFailingOnADiskThatPassesTheProbeIsRebuiltElsewhere() throws IOException {
+        try (TestCluster cluster =
+                new TestCluster(root, 3).rebuildAfter(Duration.ofSeconds(4)).start(0, 1, 2, 3)) {
+            eventually().until(() -> cluster.state().nodes().size() == 4);
+            cluster.awaitGreen();
+            cluster.createIndex("a", 1, 2);
+            cluster.write("a", 40);
+            cluster.awaitGreen();
+            GroupInfo group = cluster.groups("a").getFirst();
+            String sick = group.members().getLast();
+
+            // A dead link where its folder should be fails its log, and every attempt to open it again.
+            Path folder = cluster.folder(TestCluster.number(sick), group);
+            Files.move(folder, root.resolve("taken"));
+            Files.createSymbolicLink(folder, root.resolve("nowhere"));
+            cluster.write("a", 40);
+            eventually().until(() -> !cluster.groups("a").getFirst().isOn(sick));
+            cluster.awaitGreen();
+            cluster.assertNothingLost("a");
+        }
+    }
+
+    @Test
     void itsReplicasAreRebuiltElsewhereButAnOnlyCopyStaysUntilItIsDrained() throws IOException {
         try (TestCluster cluster =
                 new TestCluster(root, 3).rebuildAfter(Duration.ofSeconds(4)).start(0, 1, 2, 3)) {

@@ -3,7 +3,6 @@ package io.cutline.snapshot;
 import com.google.common.collect.Maps;
 import io.cutline.cluster.meta.Command;
 import io.cutline.cluster.meta.IndexRules;
-import io.cutline.cluster.placement.InitialPlacement;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.wire.WireLevel;
@@ -24,7 +23,6 @@ import io.cutline.snapshot.archive.Ended;
 import io.cutline.snapshot.archive.Manifest;
 import io.cutline.snapshot.archive.Piece;
 import java.io.IOException;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -134,7 +132,7 @@ public final class Restore {
         Plan plan = new Plan(before);
         sources.forEach((name, source) -> {
             IndexSettings settings = request.settings().apply(source.manifest().settings());
-            List<GroupInfo> groups = InitialPlacement.groups(plan.state, settings, new SecureRandom());
+            List<GroupInfo> groups = parts.node().admin().place(plan.state, settings);
             IndexInfo index = new IndexInfo(
                             name,
                             UUID.randomUUID(),

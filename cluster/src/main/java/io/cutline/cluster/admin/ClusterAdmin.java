@@ -98,7 +98,7 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
         return run(() -> {
             IndexRules.checkName(name);
             ClusterState state = awaitFounders();
-            List<GroupInfo> groups = InitialPlacement.groups(state, settings, new SecureRandom());
+            List<GroupInfo> groups = place(state, settings);
             IndexInfo index = new IndexInfo(name, UUID.randomUUID(), 0, false, settings, mapping, groups);
             for (AliasChange alias : aliases) {
                 index = alias.applyTo(index);
@@ -112,6 +112,11 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
             }
             awaitOpen(name);
         });
+    }
+
+    /** The groups of a new index. */
+    public List<GroupInfo> place(ClusterState state, IndexSettings settings) {
+        return InitialPlacement.groups(state, settings, metadata.shunned(), new SecureRandom());
     }
 
     public CompletableFuture<Void> submit(Command command) {

@@ -2,6 +2,8 @@ package io.cutline.cluster.meta;
 
 import com.google.common.collect.Maps;
 import io.cutline.cluster.disk.DiskRoom;
+import io.cutline.cluster.placement.Disks;
+import io.cutline.cluster.placement.Rooms;
 import io.cutline.net.state.ClusterState;
 import io.cutline.net.state.GroupInfo;
 import io.cutline.net.state.Holder;
@@ -22,9 +24,14 @@ import java.util.stream.Stream;
 final class Heartbeats {
     private record Beat(NodeInfo node, long version, long unwritableMillis, boolean slowDisk, long atNanos) {}
 
+    /** A node whose replica was moved for failing has none left to show whether it is mended. */
+    private static final long SHUNNED_NANOS = Duration.ofMinutes(10).toNanos();
+
     private final Map<String, Beat> beats = new HashMap<>();
     private final Map<String, DiskRoom> rooms = new HashMap<>();
     private final Map<String, Set<UUID>> stalled = new HashMap<>();
+    private final Map<String, Map<UUID, Long>> failingMillis = new HashMap<>();
+    private final Map<String, Long> lastFailingNanos = new HashMap<>();
     private final long electedNanos;
     /** Silence before this proves nothing, since nobody was listening. */
     private long listeningSinceNanos;
@@ -53,6 +60,7 @@ final class Heartbeats {
 
     void heard(MetadataCalls.Poll poll, long nowNanos) {
         stalled.put(poll.node().name(), poll.stalled());
+        failingMillis.put(poll.node().name(), poll.failingMillis());
         poll.room().ifPresent(room -> rooms.put(poll.node().name(), room));
         beats.put(
                 poll.node().name(),
@@ -160,6 +168,22 @@ final class Heartbeats {
         return Stream.concat(group.members().stream(), group.target().stream())
                 .filter(state::isUp)
                 .allMatch(node -> stalled.getOrDefault(node, Set.of()).contains(group.id()));
+    }
+
+    /** @param time for how long a replica may keep failing */
+    Disks disks(Duration time, ClusterState state, long nowNanos) {
+        Map<String, Set<UUID>> failing = new TreeMap<>();
+        failingMillis.forEach((node, groups) -> {
+            Set<UUID> overdue = Maps.filterValues(groups, millis -> millis >= time.toMillis())
+                    .keySet();
+            if (state.isUp(node) && !overdue.isEmpty()) {
+                failing.put(node, Set.copyOf(overdue));
+                lastFailingNanos.put(node, nowNanos);
+            }
+        });
+        lastFailingNanos.values().removeIf(last -> nowNanos - last >= SHUNNED_NANOS);
+        lastFailingNanos.keySet().forEach(node -> failing.putIfAbsent(node, Set.of()));
+        return new Disks(Rooms.low(rooms(state)), failing);
     }
 
     /** What the nodes that are listed as up last said of their disks. */

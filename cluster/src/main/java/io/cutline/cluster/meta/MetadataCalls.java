@@ -10,6 +10,7 @@ import io.cutline.net.state.LeaderTime;
 import io.cutline.net.state.NodeInfo;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -32,6 +33,7 @@ final class MetadataCalls {
      * @param unwritableMillis for how long its disk has taken no write
      * @param slowDisk whether it has been slow for some time, or worse
      * @param stalled the started groups that the caller hosts, and of which it has no sound replica with a leader
+     * @param failingMillis by group, for how long its replicas have kept failing
      */
     record Poll(
             NodeInfo node,
@@ -42,7 +44,8 @@ final class MetadataCalls {
             @Added(tag = 1, skippable = true) boolean slowDisk,
             @Added(tag = 6) Optional<Witness> witness,
             @Since(7) @Added(tag = 7, skippable = true) Optional<DiskRoom> room,
-            @Since(8) @Added(tag = 8, skippable = true) Set<UUID> stalled) {}
+            @Since(8) @Added(tag = 8, skippable = true) Set<UUID> stalled,
+            @Since(8) @Added(tag = 9, skippable = true) Map<UUID, Long> failingMillis) {}
 
     /**
      * The newest state that a node has stored, which may be from before its process began.
@@ -58,15 +61,17 @@ final class MetadataCalls {
      *
      * @param mayBeDeposed no quorum has lately confirmed the leader, or it is behind the caller
      * @param now the leader's time as it answered
+     * @param shunned the nodes that a new index should keep off, worst first
      */
     record Answer(
             StateUpdate stateUpdate,
             long leaseMillis,
             @Added(tag = 3) long writeLeaseMillis,
             @Added(tag = 4) boolean mayBeDeposed,
-            @Since(8) @Added(tag = 5, skippable = true) Optional<LeaderTime> now) {
+            @Since(8) @Added(tag = 5, skippable = true) Optional<LeaderTime> now,
+            @Since(8) @Added(tag = 6, skippable = true) List<String> shunned) {
         static Answer turningAway(StateUpdate why, boolean mayBeDeposed) {
-            return new Answer(why, 0, 0, mayBeDeposed, Optional.empty());
+            return new Answer(why, 0, 0, mayBeDeposed, Optional.empty(), List.of());
         }
     }
 

@@ -87,6 +87,8 @@ public final class MetadataClient implements Catalog {
     private int nameRefusals;
     private volatile Optional<DiskRoom> room = Optional.empty();
     private volatile Set<UUID> stalled = Set.of();
+    private volatile Map<UUID, Long> failingMillis = Map.of();
+    private volatile List<String> shunned = List.of();
 
     /** For a node whose disk never fails. */
     MetadataClient(NodeInfo self, Transport transport, Scheduler scheduler, Supplier<Optional<GroupInfo>> voters) {
@@ -483,10 +485,12 @@ public final class MetadataClient implements Catalog {
                                 hasSlowDisk.getAsBoolean(),
                                 Optional.of(witness()),
                                 room,
-                                stalled),
+                                stalled,
+                                failingMillis),
                         timeout)
                 .thenComposeAsync(
                         answer -> {
+                            shunned = answer.shunned();
                             answer.now()
                                     .ifPresent(said ->
                                             leaderTimes.put(node, new LeaderTime.Heard(said, awakeClock.nanoTime())));
@@ -582,5 +586,15 @@ public final class MetadataClient implements Catalog {
     /** Likewise. See {@link MetadataCalls.Poll#stalled}. */
     public void reportStalled(Set<UUID> groups) {
         stalled = groups;
+    }
+
+    /** Likewise. See {@link MetadataCalls.Poll#failingMillis}. */
+    public void reportFailing(Map<UUID, Long> millisByGroup) {
+        failingMillis = millisByGroup;
+    }
+
+    /** See {@link MetadataCalls.Answer#shunned}. */
+    public List<String> shunned() {
+        return shunned;
     }
 }

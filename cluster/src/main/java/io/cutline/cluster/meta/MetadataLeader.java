@@ -1,5 +1,6 @@
 package io.cutline.cluster.meta;
 
+import io.cutline.cluster.placement.Disks;
 import io.cutline.cluster.placement.PlacementPlanner;
 import io.cutline.cluster.placement.Rooms;
 import io.cutline.cluster.placement.StalledIndices;
@@ -71,6 +72,7 @@ final class MetadataLeader {
     private CompletableFuture<?> confirmation = CompletableFuture.completedFuture(null);
     private long confirmAtNanos;
     private Optional<PlanInput> needsNoPlan = Optional.empty();
+    private Disks disks = Disks.SOUND;
     private long lastTickNanos;
     private long reviewedNanos;
     private long refilledNanos;
@@ -155,7 +157,8 @@ final class MetadataLeader {
                 grant.queries().toMillis(),
                 grant.writes().toMillis(),
                 behind || !grants.wasLatelyConfirmed(askedNanos),
-                Optional.of(time()));
+                Optional.of(time()),
+                disks.shunned());
     }
 
     private LeaderTime time() {
@@ -342,6 +345,7 @@ final class MetadataLeader {
         if (!replacements.isEmpty()) {
             return Optional.of(announced(replacements));
         }
+        disks = heartbeats.disks(rebuildAfter, state, now);
         PlanInput input = new PlanInput(
                 state.version(),
                 new PlacementPlanner.Conditions(
@@ -349,7 +353,8 @@ final class MetadataLeader {
                         doubtful,
                         starved,
                         Rooms.thatMatter(heartbeats.rooms(state)),
-                        heartbeats.stalledGroups(state)));
+                        heartbeats.stalledGroups(state),
+                        disks));
         List<GroupChange> changes =
                 needsNoPlan.equals(Optional.of(input)) ? List.of() : plan(state, input.conditions());
         if (changes.isEmpty()) {

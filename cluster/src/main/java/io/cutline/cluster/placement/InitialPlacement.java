@@ -9,8 +9,12 @@ import io.cutline.net.state.NodeInfo;
 import io.cutline.net.state.Timings;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -50,6 +54,38 @@ public final class InitialPlacement {
             groups.add(unstarted(first, (group + 1) * shards / count - first, places.get(group), random));
         }
         return List.copyOf(groups);
+    }
+
+    /**
+     * The same, off as many of these nodes as leaves the index all its replicas, and its voters their zones.
+     *
+     * @param shunned worst first
+     */
+    public static List<GroupInfo> groups(
+            ClusterState state, IndexSettings settings, List<String> shunned, RandomGenerator random) {
+        List<String> takers = dataTakers(state);
+        long zones = Math.min(settings.voters(), zonesOf(state, takers));
+        Set<String> spared = new HashSet<>();
+        for (String node : shunned) {
+            List<String> left = takers.stream()
+                    .filter(other -> !other.equals(node) && !spared.contains(other))
+                    .toList();
+            if (left.size() > settings.replicas() && zonesOf(state, left) >= zones) {
+                spared.add(node);
+            }
+        }
+        return groups(without(state, spared), settings, random);
+    }
+
+    private static long zonesOf(ClusterState state, List<String> nodes) {
+        return nodes.stream().map(state::zoneOf).distinct().count();
+    }
+
+    /** As if these nodes were down. */
+    static ClusterState without(ClusterState state, Set<String> shunned) {
+        Map<String, NodeInfo> nodes = new TreeMap<>(state.nodes());
+        nodes.replaceAll((name, node) -> shunned.contains(name) ? node.asDown() : node);
+        return state.withNodes(nodes);
     }
 
     /** An empty group with a new id, for the same shards as {@code old}. */

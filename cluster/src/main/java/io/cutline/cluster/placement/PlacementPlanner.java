@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -46,7 +47,12 @@ public final class PlacementPlanner {
      * @param stalled the groups whose moves get nowhere, as when they wait for an operator
      */
     public record Conditions(
-            Set<String> gone, Set<UUID> doubtful, boolean unrest, Map<String, DiskRoom> rooms, Set<UUID> stalled) {}
+            Set<String> gone,
+            Set<UUID> doubtful,
+            boolean unrest,
+            Map<String, DiskRoom> rooms,
+            Set<UUID> stalled,
+            Disks disks) {}
 
     private final ClusterState state;
     private final Conditions conditions;
@@ -70,7 +76,9 @@ public final class PlacementPlanner {
         dataTakers = Set.copyOf(InitialPlacement.dataTakers(state));
         allReplicas = NodeCounts.replicas(state.dataGroups());
         allLeaders = NodeCounts.leaders(state.dataGroups());
-        arrivals = new Arrivals(state.dataGroups().filter(this::canMove).toList(), conditions.stalled());
+        Set<UUID> stalled = new HashSet<>(conditions.stalled());
+        state.dataGroups().filter(conditions.disks()::failsToFill).forEach(group -> stalled.add(group.id()));
+        arrivals = new Arrivals(state.dataGroups().filter(this::canMove).toList(), stalled);
         rooms = new Rooms(state, conditions.rooms());
         state.dataGroups()
                 .forEach(group -> group.target().stream()
@@ -176,6 +184,7 @@ public final class PlacementPlanner {
                 new Spread(NodeCounts.replicas(index.groups().stream()), allReplicas, tolerated),
                 arrivals,
                 rooms,
+                conditions.disks(),
                 completions);
     }
 
@@ -203,14 +212,17 @@ public final class PlacementPlanner {
     }
 
     private void repairVoters(GroupInfo group, int wanted, Takers choice) {
-        if (!group.target().stream().allMatch(node -> group.members().contains(node) || dataTakers.contains(node))) {
+        if (group.target().stream()
+                .filter(node -> !group.members().contains(node))
+                .anyMatch(node -> !dataTakers.contains(node) || givesWay(group, node, choice))) {
             // The move cannot end. Call it off, and plan afresh from there.
             retarget(group, group.members(), choice);
             return;
         }
         List<String> target = new ArrayList<>(group.target());
-        Optional<String> leaving =
-                target.stream().filter(node -> isLeaving(group, node)).min(Comparator.comparing(state::isUp));
+        Optional<String> leaving = target.stream()
+                .filter(node -> isLeaving(group, node) || givesWay(group, node, choice))
+                .min(Comparator.comparing(state::isUp));
         // A move under way is left to end, unless it would wait for ever on a node that is gone.
         if (group.moving() && leaving.filter(gone::contains).isEmpty()) {
             return;
@@ -246,7 +258,7 @@ public final class PlacementPlanner {
     /** The learner to join those {@code staying}. It has the data already, so the group has its voters back at once. */
     private Optional<String> promotable(GroupInfo group, List<String> staying) {
         return group.learners().target().stream()
-                .filter(dataTakers::contains)
+                .filter(node -> dataTakers.contains(node) && !conditions.disks().isFailing(group, node))
                 .min(Comparator.<String>comparingInt(node -> Zones.crowding(state, node, staying))
                         .thenComparing(node -> !group.learners().members().contains(node)));
     }
@@ -256,6 +268,7 @@ public final class PlacementPlanner {
         Learners learners = group.learners();
         List<String> target = new ArrayList<>(learners.target().stream()
                 .filter(node -> learners.members().contains(node) ? !mustGo(group, node) : dataTakers.contains(node))
+                .filter(node -> !givesWay(group, node, choice))
                 .sorted(Comparator.<String, Boolean>comparing(node -> !state.isUp(node))
                         .thenComparing(node -> !learners.members().contains(node))
                         .thenComparing(choice.replicas().lightestFirst()))
@@ -303,7 +316,7 @@ public final class PlacementPlanner {
         Learners learners = group.learners();
         if (learners.target().contains(from)) {
             return choice.bestLearner(group, learners.target())
-                    .filter(choice::isBelowLimit)
+                    .filter(choice::isWilling)
                     .filter(to -> choice.replicas().improvesByMoving(from, to))
                     .map(to -> group.withLearners(learners.movingTo(replacing(learners.target(), from, to))));
         }
@@ -312,7 +325,7 @@ public final class PlacementPlanner {
         return promotable(group, staying)
                 .filter(to -> relief.applyAsInt(to) > 0)
                 .or(() -> choice.best(group, staying)
-                        .filter(choice::isBelowLimit)
+                        .filter(choice::isWilling)
                         .filter(to -> relief.applyAsInt(to) > 0
                                 || (relief.applyAsInt(to) == 0
                                         && choice.replicas().improvesByMoving(from, to))))
@@ -353,6 +366,20 @@ public final class PlacementPlanner {
     private void change(GroupInfo from, GroupInfo to, Takers choice) {
         choice.retarget(from, to);
         changes.add(new GroupChange(from, to));
+    }
+
+    /** Whether a replica keeps failing, and could be rebuilt on a node where none has. Otherwise it stays, and is tried again. */
+    private boolean givesWay(GroupInfo group, String node, Takers choice) {
+        Disks disks = conditions.disks();
+        if (!disks.isFailing(group, node) || conditions.stalled().contains(group.id())) {
+            return false;
+        }
+        List<String> staying = without(group.target(), node);
+        return promotable(group, staying)
+                .filter(_ -> group.target().contains(node))
+                .or(() -> choice.best(group, staying))
+                .filter(taker -> !disks.hasFailed(taker))
+                .isPresent();
     }
 
     private boolean isLeaving(GroupInfo group, String node) {

@@ -3,12 +3,16 @@ package io.cutline.cluster.placement;
 import io.cutline.cluster.disk.DiskRoom;
 import io.cutline.net.state.ClusterState;
 import io.cutline.net.state.GroupInfo;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 
 /** The room that is left on the nodes' disks once the replicas that are on their way have arrived. A node that has not said has enough. */
 public final class Rooms {
+    private static final long AMPLE_BYTES = 8L << 30;
+
     private final Map<String, DiskRoom> reported;
     private final Map<UUID, Long> groupBytes = new HashMap<>();
     private final Map<String, Long> arrivingBytes = new HashMap<>();
@@ -31,6 +35,21 @@ public final class Rooms {
                         .allMatch(room -> room.spareBytes() >= PlacementPlanner.MAX_ARRIVALS_PER_NODE * largest)
                 ? Map.of()
                 : reported;
+    }
+
+    /** The nodes that are short of space, or have little, and under a tenth of what is usual. The fullest comes first. */
+    public static List<String> low(Map<String, DiskRoom> reported) {
+        long usual = reported.values().stream()
+                .mapToLong(DiskRoom::spareBytes)
+                .sorted()
+                .skip(reported.size() / 2)
+                .findFirst()
+                .orElse(0);
+        long little = Math.clamp(usual / 10, 0, AMPLE_BYTES);
+        return reported.keySet().stream()
+                .filter(node -> reported.get(node).spareBytes() <= little)
+                .sorted(Comparator.comparingLong(node -> reported.get(node).spareBytes()))
+                .toList();
     }
 
     void noteArrival(GroupInfo group, String node) {

@@ -4,7 +4,6 @@ import io.cutline.net.state.ClusterState;
 import io.cutline.net.state.GroupChange;
 import io.cutline.net.state.GroupInfo;
 import io.cutline.net.state.IndexInfo;
-import io.cutline.net.state.NodeInfo;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -13,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
@@ -108,7 +106,7 @@ public final class StalledIndices {
                 opening.stuckSinceNanos = nowNanos;
             } else if (nowNanos - opening.stuckSinceNanos > opening.diskPatienceNanos) {
                 opening.stuckSinceNanos = nowNanos;
-                List<GroupChange> changes = replace(without(state, badDisks), index, stuck);
+                List<GroupChange> changes = replace(InitialPlacement.without(state, badDisks), index, stuck);
                 if (fits(state, changes)) {
                     opening.sinceNanos = nowNanos;
                     opening.diskPatienceNanos *= 2;
@@ -120,7 +118,7 @@ public final class StalledIndices {
                 Optional<List<GroupChange>> changes = opening.choices(index)
                         .filter(nodes ->
                                 leavesEnough(state, nodes, index.settings().voters()))
-                        .map(nodes -> replace(without(state, nodes), index, stalled))
+                        .map(nodes -> replace(InitialPlacement.without(state, nodes), index, stalled))
                         .filter(tried -> fits(state, tried))
                         .findFirst();
                 if (changes.isPresent()) {
@@ -160,12 +158,6 @@ public final class StalledIndices {
                 .flatMap(change -> change.to().planned().stream()
                         .filter(node -> !change.from().isOn(node)))
                 .allMatch(node -> state.nodes().get(node).traits().canRun(held.get(node)));
-    }
-
-    private static ClusterState without(ClusterState state, Set<String> shunned) {
-        Map<String, NodeInfo> nodes = new TreeMap<>(state.nodes());
-        nodes.replaceAll((name, node) -> shunned.contains(name) ? node.asDown() : node);
-        return state.withNodes(nodes);
     }
 
     private List<GroupChange> replace(ClusterState state, IndexInfo index, List<GroupInfo> stalled) {

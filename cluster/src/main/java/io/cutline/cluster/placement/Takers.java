@@ -20,6 +20,7 @@ final class Takers {
     private final Spread replicas;
     private final Arrivals arrivals;
     private final Rooms rooms;
+    private final Disks disks;
     private final Map<Set<String>, Set<String>> completions;
     private final Map<String, List<String>> zones;
     private boolean sorted;
@@ -30,11 +31,13 @@ final class Takers {
             Spread replicas,
             Arrivals arrivals,
             Rooms rooms,
+            Disks disks,
             Map<Set<String>, Set<String>> completions) {
         this.state = state;
         this.replicas = replicas;
         this.arrivals = arrivals;
         this.rooms = rooms;
+        this.disks = disks;
         this.completions = completions;
         zones = InitialPlacement.dataTakers(state).stream()
                 .collect(Collectors.groupingBy(state::zoneOf, TreeMap::new, Collectors.toCollection(ArrayList::new)));
@@ -70,9 +73,11 @@ final class Takers {
                 group, List.of(), node -> !voters.contains(node) && !learners.contains(node) && canTake(group, node));
     }
 
-    /** Whether one more group would keep the node within its limit. Only a repair goes beyond that. */
-    boolean isBelowLimit(String node) {
-        return state.nodes().get(node).traits().canRun(replicas.overall().get(node) + 1L);
+    /** Whether one more group would keep the node within its limit, and nothing is amiss with its disk. Only a repair takes any other. */
+    boolean isWilling(String node) {
+        return !disks.hasFailed(node)
+                && !disks.low().contains(node)
+                && state.nodes().get(node).traits().canRun(replicas.overall().get(node) + 1L);
     }
 
     private boolean canTake(GroupInfo group, String node) {
@@ -96,12 +101,15 @@ final class Takers {
                         zones.values().stream()
                                 .flatMap(zone -> zone.stream()
                                         .filter(outside)
-                                        .filter(this::isBelowLimit)
+                                        .filter(this::isWilling)
                                         .findFirst()
-                                        .or(() -> zone.stream().filter(outside).findFirst())
+                                        .or(() -> zone.stream()
+                                                .filter(outside)
+                                                .min(Comparator.comparing(disks::hasFailed)))
                                         .stream()))
-                .min(Comparator.<String>comparingInt(node -> Zones.crowding(state, node, staying))
-                        .thenComparing(node -> !isBelowLimit(node))
+                .min(Comparator.comparing(disks::hasFailed)
+                        .thenComparingInt(node -> Zones.crowding(state, node, staying))
+                        .thenComparing(node -> !isWilling(node))
                         .thenComparing(replicas.lightestFirst())
                         .thenComparing(node -> !familiar.contains(node))
                         .thenComparing(arrivals.fewestFirst()))

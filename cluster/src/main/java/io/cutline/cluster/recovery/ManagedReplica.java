@@ -44,6 +44,7 @@ final class ManagedReplica {
     private final ReplicaFolder folder;
     private final ReplicaManager.Context context;
     private final ReplicaCommands orders = new ReplicaCommands();
+    private final FailureStreak failures = new FailureStreak();
     private final Thread thread;
     private final CompletableFuture<Void> retire = new CompletableFuture<>();
     private final CompletableFuture<Void> retired = new CompletableFuture<>();
@@ -247,6 +248,10 @@ final class ManagedReplica {
             backoff = ranWell ? LOOK_EVERY : Collections.min(List.of(backoff.multipliedBy(2), LONGEST_BACKOFF));
             if (e instanceof CorruptReplicaException) {
                 assess(assignment);
+            }
+            // Damaged files that are tried again only wait for their peers.
+            if (!damaged) {
+                failures.failed(System.nanoTime());
             }
             noteFailure(e);
         }
@@ -508,6 +513,7 @@ final class ManagedReplica {
             }
             if (!damaged && replica.hasJoined(group, context.self())) {
                 admitted = true;
+                failures.serves(System.nanoTime());
                 markWhole();
                 disposeOfAside(group);
                 resumed = resumed.isDone() ? context.starts().resume(group) : resumed;
@@ -609,6 +615,10 @@ final class ManagedReplica {
     /** Whether this replica has reason to think that its group can fill a new one. Never waits. */
     boolean seesProgress() {
         return isOpen() && whole && !damaged && isLed;
+    }
+
+    Optional<Duration> failingFor() {
+        return failures.length();
     }
 
     boolean wasAdmitted() {

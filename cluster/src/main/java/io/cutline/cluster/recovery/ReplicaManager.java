@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -183,6 +184,10 @@ public final class ReplicaManager implements AutoCloseable {
                         .map(GroupInfo::id)
                         .filter(group -> !replica(group).seesProgress())
                         .collect(Collectors.toCollection(TreeSet::new)));
+        Map<UUID, Long> failingMillis = new TreeMap<>();
+        replicas.forEach(
+                (group, replica) -> replica.failingFor().ifPresent(time -> failingMillis.put(group, time.toMillis())));
+        context.metadata().reportFailing(failingMillis);
     }
 
     /** Whether the group is being deleted, and this node has no replica of it open and will open none. Never waits. */

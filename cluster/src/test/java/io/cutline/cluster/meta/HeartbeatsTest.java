@@ -72,6 +72,15 @@ class HeartbeatsTest {
 
     private static MetadataCalls.Poll pollOf(NodeInfo node) {
         return new MetadataCalls.Poll(
-                node, MetadataCalls.Stamp.NONE, 0, Set.of(), 0, false, Optional.empty(), Optional.empty(), Set.of());
+                node,
+                MetadataCalls.Stamp.NONE,
+                0,
+                Set.of(),
+                0,
+                false,
+                Optional.empty(),
+                Optional.empty(),
+                Set.of(),
+                Map.of());
     }
 }

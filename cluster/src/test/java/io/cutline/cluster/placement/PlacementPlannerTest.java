@@ -146,7 +146,7 @@ class PlacementPlannerTest {
         world.createIndex(20, 2);
         world.calmDown();
         world.addNode();
-        var unrest = new PlacementPlanner.Conditions(Set.of(), Set.of(), true, Map.of(), Set.of());
+        var unrest = new PlacementPlanner.Conditions(Set.of(), Set.of(), true, Map.of(), Set.of(), Disks.SOUND);
         assertThat(PlacementPlanner.plan(world.state, unrest, world.random)).isEmpty();
         assertThat(world.plan()).isNotEmpty();
     }
@@ -406,7 +406,9 @@ class PlacementPlannerTest {
 
         List<GroupChange> plan() {
             List<GroupChange> changes = PlacementPlanner.plan(
-                    state, new PlacementPlanner.Conditions(gone, Set.of(), false, Map.of(), Set.of()), random);
+                    state,
+                    new PlacementPlanner.Conditions(gone, Set.of(), false, Map.of(), Set.of(), Disks.SOUND),
+                    random);
             assertThat(changes).extracting(GroupChange::from).doesNotHaveDuplicates();
             changes.forEach(change -> assertSafe(change.from(), change.to()));
             NodeCounts arrivals = NodeCounts.of(changes.stream()

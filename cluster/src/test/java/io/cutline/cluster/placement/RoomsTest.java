@@ -33,6 +33,7 @@ class RoomsTest {
     private final SplittableRandom random = new SplittableRandom(1);
     private final Map<String, NodeInfo> nodes = new TreeMap<>();
     private final Map<String, DiskRoom> rooms = new TreeMap<>();
+    private final Map<String, Set<UUID>> failing = new TreeMap<>();
     private ClusterState state;
 
     @Test
@@ -80,6 +81,55 @@ class RoomsTest {
         settle();
         assertThat(replicasOn("small")).hasSize(3);
         assertThat(replicasOn(LOST)).hasSize(3);
+    }
+
+    @Test
+    void aNewIndexKeepsOffFullDisksAsFarAsItCanAndIsNotMovedThere() {
+        createNineNodesWithSixReplicasEach();
+        nodes.keySet().forEach(node -> report(node, 100 * GB));
+        report("n1", GB);
+        report("n2", -1);
+        assertThat(InitialPlacement.groups(state, new IndexSettings(9, 7, 1), Rooms.low(rooms), random))
+                .allMatch(group -> group.planned().size() == 8 && !group.isOn("n2"));
+
+        var settings = new IndexSettings(18, 2, 1, 18);
+        List<GroupInfo> groups = InitialPlacement.groups(state, settings, Rooms.low(rooms), random);
+        state = state.withIndex(new IndexInfo("new", new UUID(0, 1), 0, false, settings, Mapping.EMPTY, groups));
+        finishMoves();
+        settle();
+        assertThat(state.requireIndex("new").groups()).noneMatch(group -> group.isOn("n1") || group.isOn("n2"));
+    }
+
+    @Test
+    void aReplicaThatKeepsFailingMovesOnlyToWhereNoneHas() {
+        createNineNodesWithSixReplicasEach();
+        settle();
+        UUID sick = replicasOn("n0").getFirst().id();
+        nodes.keySet().forEach(node -> failing.put(node, node.equals("n0") ? Set.of(sick) : Set.of()));
+        settle();
+        assertThat(replicasOn("n0")).extracting(GroupInfo::id).contains(sick);
+
+        failing.keySet().retainAll(Set.of("n0"));
+        int before = replicasOn("n0").size();
+        settle();
+        assertThat(replicasOn("n0"))
+                .extracting(GroupInfo::id)
+                .doesNotContain(sick)
+                .hasSizeLessThan(before);
+    }
+
+    @Test
+    void aMoveWhoseNewcomerKeepsFailingIsCalledOff() {
+        createNineNodesWithSixReplicasEach();
+        settle();
+        limit("sick", 100);
+        GroupInfo group = replicasOn("n0").getFirst();
+        List<String> target =
+                List.of("sick", group.members().get(1), group.members().get(2));
+        state = state.withChanges(List.of(new GroupChange(group, group.movingTo(target))));
+        failing.put("sick", Set.of(group.id()));
+        settle();
+        assertThat(replicasOn("sick")).isEmpty();
     }
 
     private void limit(String node, int groups) {
@@ -135,8 +185,8 @@ class RoomsTest {
     }
 
     private void settle() {
-        var conditions =
-                new PlacementPlanner.Conditions(Set.of(LOST), Set.of(), false, Rooms.thatMatter(rooms), Set.of());
+        var conditions = new PlacementPlanner.Conditions(
+                Set.of(LOST), Set.of(), false, Rooms.thatMatter(rooms), Set.of(), new Disks(Rooms.low(rooms), failing));
         for (int round = 0; round < 20; round++) {
             state = state.withChanges(PlacementPlanner.plan(state, conditions, random));
             finishMoves();
