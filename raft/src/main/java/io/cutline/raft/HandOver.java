@@ -1,6 +1,7 @@
 package io.cutline.raft;
 
 import io.cutline.core.ErrorCode;
+import io.cutline.raft.recovery.Machine;
 import io.cutline.raft.recovery.Voters;
 import java.io.IOException;
 import java.time.Duration;
@@ -83,6 +84,15 @@ final class HandOver {
                 return null;
             });
         }
+    }
+
+    /** For a leader whose replica has failed, so that the group need not wait out its silence. It never blocks. */
+    static void bequeath(RatisRun ratis, String self) {
+        ratis.replicators().stream()
+                .filter(follower -> ratis.voters().isEligible(follower.node()) && follower.matchIndex() >= 0)
+                .max(Comparator.comparingLong(Replicator::matchIndex))
+                .ifPresent(heir -> ratis.nominateInPlaceOf(
+                        self, heir.node(), new Machine.Position(ratis.term(), heir.matchIndex())));
     }
 
     /** Gives the one that stood, if any did. */

@@ -458,10 +458,17 @@ final class RatisReplica implements RaftReplica, LogView {
                 host.health().disk().erred();
             }
             recoveryElection.stop();
-            Thread.ofPlatform().name("raft-failure").daemon().start(() -> {
-                shutDown();
-                onFailure.accept(failure);
-            });
+            try {
+                // Its first run may still be starting.
+                Optional.ofNullable(run)
+                        .ifPresent(ratis ->
+                                HandOver.bequeath(ratis, wiring.transport().self()));
+            } finally {
+                Thread.ofPlatform().name("raft-failure").daemon().start(() -> {
+                    shutDown();
+                    onFailure.accept(failure);
+                });
+            }
         }
     }
 

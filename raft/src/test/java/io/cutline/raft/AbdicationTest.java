@@ -1,11 +1,13 @@
 package io.cutline.raft;
 
 import static io.cutline.raft.TestGroup.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.core.rpc.ThreadScheduler;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -39,6 +41,19 @@ class AbdicationTest {
         group.assertWhole();
         var _ = ((RatisReplica) sick.replica).inbox().handle(mended::join);
         assertThatTheOthersGoOnOnceItsDiskHangs(sick);
+    }
+
+    @Test
+    void aLeaderWhoseReplicaFailsTellsAFollowerToStand() {
+        TestGroup.Node sick = group.leader("a");
+        group.assertWhole();
+        long term = sick.term();
+        sick.machine.broken = true;
+        var _ = sick.replica.submit(term, new byte[1]);
+        eventually().until(() -> group.leader().term() > term);
+        assertThat(List.of("b", "c"))
+                .anyMatch(name ->
+                        ((RatisReplica) group.node(name).replica).running().wasCalledToStandIn(term));
     }
 
     @Test
