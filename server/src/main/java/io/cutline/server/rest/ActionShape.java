@@ -2,6 +2,7 @@ package io.cutline.server.rest;
 
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -20,6 +21,18 @@ final class ActionShape {
         boolean hasId = id.find();
         before = Arrays.copyOfRange(body, start, hasId ? start + id.start(1) : end);
         after = Arrays.copyOfRange(body, hasId ? start + id.end(1) : end, end);
+    }
+
+    /** Of a line that fits. Empty unless it is printable ASCII with no escape. */
+    Optional<String> plainId(byte[] body, int start, int end) {
+        int idStart = start + before.length;
+        int idEnd = end - after.length;
+        for (int i = idStart; i < idEnd; i++) {
+            if (body[i] < ' ' || body[i] == '\\') {
+                return Optional.empty();
+            }
+        }
+        return Optional.of(new String(body, idStart, idEnd - idStart, StandardCharsets.ISO_8859_1));
     }
 
     boolean fits(byte[] body, int start, int end) {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import io.cutline.cluster.data.Documents;
+import io.cutline.core.CutlineException;
 import io.cutline.cut.CutService;
 import io.cutline.net.state.Admin;
 import io.cutline.net.state.Catalog;
@@ -12,6 +13,7 @@ import io.cutline.server.http.Reply;
 import io.cutline.server.http.Request;
 import io.cutline.server.http.Router;
 import io.cutline.server.http.Spool;
+import io.cutline.shard.WriteResult;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
@@ -21,6 +23,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
@@ -75,21 +78,28 @@ public final class BulkEndpoint {
     Reply bulk(Request request) {
         long startNanos = System.nanoTime();
         boolean refresh = Refresh.isAskedFor(request);
-        refuseUnparsed(request);
+        Optional<IOConsumer<JsonGenerator>> refusals = refuseUnparsed(request);
+        if (refusals.isPresent()) {
+            return reply(startNanos, true, false, refusals.get());
+        }
         Outcome outcome = BulkSlices.exceeds(request.content(), request.memory().partBytes())
                 ? inSlices(request)
                 : atOnce(request);
         boolean unseen =
                 refresh && !Refresh.await(cuts, outcome.writes.indices()).isEmpty();
         refusedItems.increment((double) outcome.writes.refused());
+        return reply(startNanos, outcome.writes.hasErrors(), unseen, outcome.items);
+    }
+
+    private static Reply reply(long startNanos, boolean hasErrors, boolean unseen, IOConsumer<JsonGenerator> items) {
         long tookMillis = Duration.ofNanos(System.nanoTime() - startNanos).toMillis();
         return new Reply.Streamed(200, json -> {
             json.writeStartObject();
             json.writeNumberField("took", tookMillis);
-            json.writeBooleanField("errors", outcome.writes.hasErrors());
+            json.writeBooleanField("errors", hasErrors);
             Refresh.report(json, unseen);
             json.writeArrayFieldStart("items");
-            outcome.items.accept(json);
+            items.accept(json);
             json.writeEndArray();
             json.writeEndObject();
         });
@@ -224,11 +234,29 @@ public final class BulkEndpoint {
         return names;
     }
 
-    /** Most bulks of a flood are refused, and parsing them would take much of the cores from those that are not. */
-    private void refuseUnparsed(Request request) {
+    /**
+     * Most bulks of a flood are refused, and parsing them would take much of the cores from those that are not. Each item still gets its
+     * own 429, since sinks send only those again, and end at a request's.
+     */
+    private Optional<IOConsumer<JsonGenerator>> refuseUnparsed(Request request) {
         BulkRoom room = new BulkRoom(documents);
-        if (BulkSkimmer.skim(request.content(), request.segment("index"), room::count)) {
-            room.ask();
+        if (!BulkSkimmer.skim(request.content(), request.segment("index"), room::count)) {
+            return Optional.empty();
         }
+        return room.ask().map(refusal -> json -> writeRefusals(json, request, refusal));
+    }
+
+    private void writeRefusals(JsonGenerator json, Request request, CutlineException refusal) throws IOException {
+        var first = new WriteResult.Failed(refusal.code(), refusal.getMessage());
+        var others = new WriteResult.Failed(refusal.code(), "try again shortly");
+        BulkSkimmer.forEachItem(request.content(), request.segment("index"), (action, index, id) -> {
+            boolean isFirst = json.getOutputContext().getEntryCount() == 0;
+            refusedItems.increment();
+            json.writeStartObject();
+            json.writeObjectFieldStart(action.label());
+            BulkWrites.writeRefused(json, index, id, isFirst ? first : others);
+            json.writeEndObject();
+            json.writeEndObject();
+        });
     }
 }

@@ -4,12 +4,13 @@ import io.cutline.cluster.data.Documents;
 import io.cutline.core.CutlineException;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * Asks for room in each index that one bulk writes to.
  *
- * <p>An index that has none refuses its own items. Only if hardly anything else is left is the bulk refused as a whole, which
- * spares a flood its long replies.
+ * <p>An index that has none refuses its own items. If hardly anything else is left, the rest may be refused with them, which
+ * spares a flood its parsing.
  */
 final class BulkRoom {
     /** This little is taken beside a flood of bulks, like a single write: refusing it would cost nearly as much. */
@@ -36,8 +37,8 @@ final class BulkRoom {
         allBytes += bytes;
     }
 
-    /** Once all items are counted. Throws OVERLOADED if the whole bulk is refused. */
-    void ask() {
+    /** Once all items are counted. Gives a refusal if nearly all are refused. */
+    Optional<CutlineException> ask() {
         int lightBytes = bytesByIndex.values().stream()
                 .filter(bytes -> bytes <= LIGHT_BYTES)
                 .reduce(0, Integer::sum);
@@ -48,9 +49,9 @@ final class BulkRoom {
                 askFor(index);
             }
         });
-        if (refusals.keySet().stream().mapToDouble(this::shareOfIndex).sum() >= 1 - TRIFLE) {
-            throw refusals.values().iterator().next();
-        }
+        double refusedShare =
+                refusals.keySet().stream().mapToDouble(this::shareOfIndex).sum();
+        return refusals.values().stream().findFirst().filter(_ -> refusedShare >= 1 - TRIFLE);
     }
 
     private void askFor(String index) {

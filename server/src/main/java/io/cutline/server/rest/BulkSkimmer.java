@@ -1,5 +1,6 @@
 package io.cutline.server.rest;
 
+import com.google.common.base.Verify;
 import io.cutline.server.http.Spool;
 import java.io.IOException;
 import java.io.InputStream;
@@ -10,7 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.ObjIntConsumer;
 
-/** Finds how much of a bulk is for each index. It parses one action line of each {@link ActionShape}, and keeps only those. */
+/** Goes through a bulk that may well be refused. It parses one action line of each {@link ActionShape}, and keeps only those. */
 final class BulkSkimmer {
     /** A shorter body is parsed about as soon as it is skimmed. */
     private static final int LEAST_BYTES = 16 << 10;
@@ -43,13 +44,24 @@ final class BulkSkimmer {
      */
     static boolean skim(Spool body, String defaultIndex, ObjIntConsumer<String> tally) {
         try {
-            return body.size() >= LEAST_BYTES && new BulkSkimmer(body.open(), defaultIndex).skim(tally);
+            return body.size() >= LEAST_BYTES
+                    && new BulkSkimmer(body.open(), defaultIndex).skim(tally, Optional.empty());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
-    private boolean skim(ObjIntConsumer<String> tally) throws IOException {
+    interface Visitor {
+        /** @param id may be null */
+        void visit(Action action, String index, String id) throws IOException;
+    }
+
+    /** For a body that has been skimmed to its end. */
+    static void forEachItem(Spool body, String defaultIndex, Visitor visitor) throws IOException {
+        Verify.verify(new BulkSkimmer(body.open(), defaultIndex).skim((_, _) -> {}, Optional.of(visitor)));
+    }
+
+    private boolean skim(ObjIntConsumer<String> tally, Optional<Visitor> visitor) throws IOException {
         while (fill()) {
             int lineEnd = lineEnd();
             if (lineEnd - position > ActionShape.MOST_BYTES) {
@@ -59,27 +71,42 @@ final class BulkSkimmer {
                 skipLine();
                 continue;
             }
-            Optional<BulkItem.Valid> alike = itemLike(lineEnd);
+            Optional<Kind> alike = kindOf(lineEnd);
             if (alike.isEmpty()) {
                 return false;
             }
-            int bytes = skipLine() + (alike.get().action() == Action.DELETE ? 0 : 1 + skipLine());
-            tally.accept(alike.get().index(), bytes);
+            BulkItem.Valid first = alike.get().first;
+            if (visitor.isPresent()) {
+                visitor.get().visit(first.action(), first.index(), idOf(alike.get(), lineEnd));
+            }
+            int bytes = skipLine() + (first.action() == Action.DELETE ? 0 : 1 + skipLine());
+            tally.accept(first.index(), bytes);
         }
         return true;
     }
 
-    private Optional<BulkItem.Valid> itemLike(int lineEnd) {
+    private String idOf(Kind kind, int lineEnd) {
+        return kind.shape
+                .plainId(buffer, position, lineEnd)
+                .map(id -> id.isEmpty() ? kind.first.write().id() : id)
+                .orElseGet(() -> parse(lineEnd) instanceof BulkItem.Valid item
+                        ? item.write().id()
+                        : null);
+    }
+
+    private BulkItem parse(int lineEnd) {
+        return parser.item(buffer, position, lineEnd, lineNumber + 1, ANY_SOURCE::clone);
+    }
+
+    private Optional<Kind> kindOf(int lineEnd) {
         for (Kind kind : kinds) {
             if (kind.shape.fits(buffer, position, lineEnd)) {
-                return Optional.of(kind.first);
+                return Optional.of(kind);
             }
         }
-        if (kinds.size() < MOST_SHAPES
-                && parser.item(buffer, position, lineEnd, lineNumber + 1, ANY_SOURCE::clone)
-                        instanceof BulkItem.Valid first) {
+        if (kinds.size() < MOST_SHAPES && parse(lineEnd) instanceof BulkItem.Valid first) {
             kinds.addFirst(new Kind(new ActionShape(buffer, position, lineEnd), first));
-            return Optional.of(first);
+            return Optional.of(kinds.getFirst());
         }
         return Optional.empty();
     }

@@ -152,7 +152,7 @@ final class BulkWrites {
         json.writeEndObject();
     }
 
-    private static void writeRefused(JsonGenerator json, String index, String id, WriteResult.Failed failure)
+    static void writeRefused(JsonGenerator json, String index, String id, WriteResult.Failed failure)
             throws IOException {
         json.writeStringField("_index", index == null ? "" : index);
         json.writeStringField("_id", id);

@@ -1,12 +1,10 @@
 package io.cutline.server.rest;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JsonNode;
 import io.cutline.cluster.data.Documents;
-import io.cutline.core.CutlineException;
-import io.cutline.core.ErrorCode;
 import io.cutline.core.access.Caller;
 import io.cutline.core.data.Mapping;
 import io.cutline.net.health.PeerHealth;
@@ -79,42 +77,58 @@ class BulkEndpointTest {
     }
 
     @Test
-    void aBulkThatIsNearlyAllForAFloodedIndexIsRefusedWhateverComesFirst() {
+    void aBulkThatIsNearlyAllForAFloodedIndexIsRefusedItemByItemWhateverComesFirst() throws IOException {
         for (int before : List.of(0, 1, 30)) {
-            assertThatThrownBy(() -> statuses(items("calm", before) + items("flooded", 500)))
-                    .isInstanceOfSatisfying(
-                            CutlineException.class,
-                            refusal -> assertThat(refusal.code()).isEqualTo(ErrorCode.OVERLOADED));
+            assertThat(statuses(items("calm", before) + items("flooded", 500)))
+                    .hasSize(before + 500)
+                    .containsOnly("429");
         }
+        assertThat(statuses(items("flooded", 100))).hasSize(100).containsOnly("429");
     }
 
     @Test
-    void anAliasSharesTheRoomOfItsIndex() {
+    void eachRefusedItemHasItsOwnActionIndexAndId() throws IOException {
+        String body = numbered("{\"create\":{\"_index\":\"flooded\",\"_id\":\"%d\"}}\n{}\n", 500) + """
+                {"create":{"_index":"flooded","_id":"é\\u0041"}}
+                {}
+                {"create":{"_index":"flooded","_id":"a\\"}}
+                {}
+                {"delete":{"_id":7,"_index":"calm"}}""";
+        JsonNode reply = reply(body);
+        assertThat(reply.get("errors").asBoolean()).isTrue();
+        assertThat(reply.findValuesAsText("type")).hasSize(503).containsOnly("rejected_execution_exception");
+        assertThat(reply.at("/items/0/create/error/reason").asText()).contains("faster");
+        assertThat(reply.at("/items/499/create/_id").asText()).isEqualTo("499");
+        assertThat(reply.at("/items/500/create/_id").asText()).isEqualTo("éA");
+        assertThat(reply.at("/items/502/delete").toString()).startsWith("{\"_index\":\"calm\",\"_id\":\"7\"");
+    }
+
+    @Test
+    void anAliasSharesTheRoomOfItsIndex() throws IOException {
         // Not open, so that an item that finds room is answered at once.
         var index = new IndexInfo("flooded", FLOODED.uuid(), 0, false, FLOODED.settings(), Mapping.EMPTY, List.of());
         known = ClusterState.EMPTY.withIndex(index.withAliases(Map.of("live", AliasWrites.IF_ALONE), 1));
-        assertThatThrownBy(() -> statuses(items("live", 500) + items("flooded", 10)))
-                .hasMessageContaining("faster");
+        assertThat(statuses(items("live", 500) + items("flooded", 10))).containsOnly("429");
     }
 
     /** Each item that is parsed is charged for. With the smaller budgets the bulk would be applied in slices, and with the least it is too large for memory. */
     @ParameterizedTest
     @ValueSource(ints = {64 << 10, 1 << 20, 64 << 20})
-    void aBulkIsRefusedWithoutBeingParsed(int budgetBytes) {
+    void aBulkIsRefusedWithoutBeingParsed(int budgetBytes) throws IOException {
         budget = new Budget(budgetBytes);
         String body = numbered("{\"index\": {\"_index\": \"flooded\", \"_id\": \"%d\"}}\n{\"k\":1}\n", 500)
                 + numbered("{\"delete\":{\"_id\":\"d%d\",\"_index\":\"flooded\"}}\r\n", 500);
-        assertThatThrownBy(() -> statuses(items("calm", 1) + "\n" + body)).hasMessageContaining("faster");
+        assertThat(statuses(items("calm", 1) + "\n" + body)).hasSize(1001).containsOnly("429");
         assertThat(budget.usedBytes()).isZero();
     }
 
     @Test
-    void soIsOneWhoseActionsAlternateOrWhoseDocumentsAreLong() {
+    void soIsOneWhoseActionsAlternateOrWhoseDocumentsAreLong() throws IOException {
         String body = numbered(
                 "{\"update\":{\"_index\":\"flooded\",\"_id\":\"%1$d\"}}\n{\"doc\":{\"k\":\"" + "x".repeat(20_000)
                         + "\"}}\n{\"delete\":{\"_index\":\"flooded\",\"_id\":\"%1$d\"}}\n",
                 50);
-        assertThatThrownBy(() -> statuses(body)).hasMessageContaining("faster");
+        assertThat(statuses(body)).hasSize(100).containsOnly("429");
         assertThat(budget.usedBytes()).isZero();
     }
 
@@ -170,6 +184,10 @@ class BulkEndpointTest {
     }
 
     private List<String> statuses(String body) throws IOException {
+        return reply(body).findValuesAsText("status");
+    }
+
+    private JsonNode reply(String body) throws IOException {
         Budget.Share memory = budget.newShare();
         Reply reply = endpoint.bulk(
                 new Request(Map.of(), body.getBytes(StandardCharsets.UTF_8), memory, null, Caller.UNRESTRICTED, false));
@@ -177,6 +195,6 @@ class BulkEndpointTest {
         try (JsonGenerator json = Json.MAPPER.createGenerator(text)) {
             ((Reply.Streamed) reply).body().write(json);
         }
-        return Json.MAPPER.readTree(text.toString()).findValuesAsText("status");
+        return Json.MAPPER.readTree(text.toString());
     }
 }
