@@ -28,11 +28,21 @@
 
 - By reading, one false 404 for a snapshot's outcome frees nothing, since `Sweep.spare` asks twice. Two would.
 - A salvage leaves out the pins beyond a flaw [on purpose](134-salvage-drops-sound-writes.md). Staged on one node, a query of such a named cut got 503, "no longer has the cut". It would have lacked the lost entry's rows.
+- A forced configuration did not clash with one that another survivor had logged just after its last entry (`MembershipTest.aForcedSurvivorTakes…`).
+- By reading, restored replicas that rank alike for `accept-data-loss` have had no write, and so hold the same documents. One with every shard sound comes first anyway.
 
-## Not examined
+## Staged and fixed
 
-- `accept-data-loss` may rank restored replicas alike, and may pass over a newcomer that has the data, or a whole replica in `forgotten/`.
-- A forced configuration may clash with another entry after a crash.
-- A clean stop replaces a token that older notes rest on.
-- Of two `cluster start` at once, the refused one may stop the nodes.
-- A link to S3 of under 0.5 MB/s may fail every copy.
+Each test failed without its fix.
+
+| how it showed | cause | fix | test |
+| --- | --- | --- | --- |
+| An only replica's disk was lost just before its newcomer became a voter. `accept-data-loss` then deleted the newcomer's files, which had every write | Only a replica that had joined its group counted as a copy | Such files move to `forgotten/` if they hold a write | `MovedReplicaTest.aNewcomerThatHasCaughtUp…` |
+| After a clean stop, an only replica stayed closed at a new address | It had sat out the node's last run, whose stop replaced the token that its note named | The node keeps the tokens of standing notes, in `node.stops` | `MovedReplicaTest.aNoteOutlasts…` |
+| A `cluster start` failed, and so stopped its nodes, if another had just founded the cluster | It took any refusal for a failure | It goes on if the node is in a cluster | `ClusterCommandTest`, with a stand-in for the node |
+
+## Left
+
+- `accept-data-loss` does not go on from such a newcomer, nor from a replica in `forgotten/`. Health names both, and `cutline salvage` reads them.
+- A link to S3 of 100 KB a second fails a snapshot, with a reason and nothing lost (`repro/slow_link_to_s3_fails_a_snapshot.py`). A piece of 8 MB gets 60 s, four go at once, and a node that finishes none for 90 s counts as hung.
+  Both limits would have to go by the bytes that move. That was not tried.

@@ -29,3 +29,4 @@ For 25, all at Kwajalein's step of 23 hours in 1969, OpenSearch gave no buckets 
 **Cost.** Aggregations of an `ip` compute their keys, which was not timed. `date_bin` with a zone changes near such changes of the clocks.
 
 **Left.** A field that was mapped below level 8 keeps what its manual promised, since its segments and its log were written so. Its mapping and its restored copies say `"empty_takes_null_value": false`.
+`finish-upgrade` does not migrate it. That would change the values of unchanged rows, at named cuts too, and replicas would read the whole column from the sources for good.

@@ -5,10 +5,16 @@ import static io.cutline.cluster.TestCluster.throughout;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
+import io.cutline.cluster.admin.ClusterAdmin;
+import io.cutline.cluster.meta.Command;
+import io.cutline.net.state.GroupChange;
+import io.cutline.net.state.GroupInfo;
 import io.cutline.net.state.Health;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -96,6 +102,59 @@ class MovedReplicaTest {
         cluster.admin().acceptDataLoss("a").join();
         cluster.awaitGreen();
         cluster.assertEveryReplicaHas("a", 10);
+    }
+
+    @Test
+    void aNoteOutlastsALaterStopThatItsReplicaSatOut() throws IOException {
+        // One on every node, so that no replica is moved for balance.
+        for (int node = 0; node <= 3; node++) {
+            Files.delete(cluster.folder(node, ForgottenStartTest.createUnstarted(cluster, "b" + node, node)));
+        }
+        cluster.awaitGreen();
+        Path replica = cluster.folder(3, cluster.groups("a").getFirst());
+        cluster.stop(3);
+        Path older = cluster.copyDisk(3).resolve(cluster.disk(3).relativize(replica));
+        cluster.start(3).awaitGreen();
+        cluster.write("a", 10);
+        cluster.stop(3);
+        Path right = Files.move(replica, root.resolve("right"));
+        Files.move(older, replica);
+        cluster.start(3).awaitProblem(0, "when it last stopped");
+        cluster.write("b3", 10);
+        cluster.stop(3);
+        Files.move(replica, older);
+        Files.move(right, replica);
+
+        cluster.startAs(4, "n3", cluster.disk(3));
+
+        cluster.awaitGreen();
+        cluster.assertNothingLost("a");
+    }
+
+    @Test
+    void aNewcomerThatHasCaughtUpKeepsItsFilesWhenTheOnlyReplicaIsGivenUp() throws IOException {
+        GroupInfo group = cluster.groups("a").getFirst();
+        cluster.crash(3);
+        var move = new GroupChange(group, group.movingTo(List.of("n2")));
+        ((ClusterAdmin) cluster.admin())
+                .submit(new Command.ChangeGroups(List.of(move)))
+                .join();
+        Path newcomer = cluster.folder(2, group);
+        TestCluster.eventually()
+                .until(() -> cluster.node(2).catalog().state().dataGroups().anyMatch(each -> each.isOn("n2")));
+        cluster.stop(2);
+        IOUtils.rm(newcomer);
+        Files.move(cluster.folder(3, group), newcomer);
+        Files.delete(newcomer.resolve("whole"));
+        Files.deleteIfExists(newcomer.resolve("alone"));
+        cluster.wipe(3);
+        cluster.start(2, 3).awaitProblem(0, "accept-data-loss a");
+
+        cluster.admin().acceptDataLoss("a").join();
+
+        cluster.awaitGreen();
+        TestCluster.eventually().until(() -> Files.notExists(newcomer));
+        assertThat(cluster.disk(2).resolve("forgotten")).isDirectoryContaining("glob:**/" + group.id() + "-*");
     }
 
     private void assertIsInDoubt(int address, Path disk) throws IOException {

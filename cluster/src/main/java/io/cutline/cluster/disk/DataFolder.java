@@ -297,6 +297,11 @@ public final class DataFolder implements RosterDisk, AutoCloseable {
         return root.resolve("node.stop");
     }
 
+    /** Those that {@link #stopToken} had, and that notes still name. */
+    public Path earlierStopTokens() {
+        return root.resolve("node.stops");
+    }
+
     public Path joinIndices() {
         return root.resolve("joins");
     }

@@ -2,6 +2,7 @@ package io.cutline.cluster.recovery;
 
 import io.cutline.cluster.data.GroupReplica;
 import io.cutline.cluster.data.Holdings;
+import io.cutline.cluster.data.LastWrite;
 import io.cutline.cluster.data.Remains;
 import io.cutline.cluster.data.Seed;
 import io.cutline.cluster.disk.ReplicaFolder;
@@ -149,12 +150,23 @@ final class ManagedReplica {
         Listing listing = new Listing(id, context.self(), files);
         Optional<GroupInfo> group =
                 state.groups().filter(listed -> listed.id().equals(id)).findAny();
-        return files.has(Mark.WHOLE)
-                && !listing.isDeletedIn(state)
+        // A newcomer may have caught up just before the replicas that it learnt from were lost.
+        boolean mayHaveOutlivedItsPeers = group.map(listed -> listed.shardCount() > 0 && predatesRescue(listed))
+                .orElse(true);
+        return !listing.isDeletedIn(state)
+                && (files.has(Mark.WHOLE) || (mayHaveOutlivedItsPeers && mayHoldWrites(files)))
                 && (damaged
                         || listing.mayBeForgottenBy(state)
                         || isOfUnknownPast(listing, state)
                         || (group.isPresent() && isAheadOfPeers(files, group.get())));
+    }
+
+    private boolean mayHoldWrites(ReplicaFolder files) {
+        try {
+            return files.exists() && LastWrite.in(files.path(), id).isPresent();
+        } catch (IOException unknown) {
+            return true;
+        }
     }
 
     /** An older build left no stamp. So a replica that is found on disk without one may be of any group that had a leader. */

@@ -1,5 +1,6 @@
 package io.cutline.cluster.recovery;
 
+import com.google.common.primitives.Longs;
 import io.cutline.cluster.data.LastWrite;
 import io.cutline.cluster.disk.DataFolder;
 import io.cutline.cluster.disk.ReplicaFolder;
@@ -140,6 +141,7 @@ public final class StartCheck {
                     .filter(note -> closed.contains(note.group()))
                     .toList();
             if (!due.isEmpty()) {
+                keepTokensOfStandingNotes();
                 CheckedFile.write(folder.stopToken(), Long.class, new SecureRandom().nextLong());
                 List<LastServed> notes = new ArrayList<>();
                 for (LastServed note : due) {
@@ -155,10 +157,45 @@ public final class StartCheck {
         }
     }
 
+    /** A replica that has stayed closed since an earlier stop still needs the token of that one. */
+    private void keepTokensOfStandingNotes() throws IOException {
+        List<Long> named = metadata.state().lastServed().stream()
+                .filter(note -> note.node().equals(self.name()))
+                .flatMap(note -> note.stop().map(LastServed.Stop::token).stream())
+                .toList();
+        if (!named.isEmpty()) {
+            CheckedFile.write(
+                    folder.earlierStopTokens(),
+                    long[].class,
+                    Longs.toArray(tokens().stream().filter(named::contains).toList()));
+        }
+    }
+
+    private List<Long> tokens() throws IOException {
+        List<Long> tokens = new ArrayList<>(List.of(newestToken()));
+        try {
+            CheckedFile.read(folder.earlierStopTokens(), long[].class)
+                    .map(Longs::asList)
+                    .ifPresent(tokens::addAll);
+        } catch (IOException e) {
+            LOG.warn("Cannot read the tokens of earlier stops: {}", e.toString());
+        }
+        return tokens;
+    }
+
+    private long newestToken() throws IOException {
+        return CheckedFile.read(folder.stopToken(), Long.class).orElse(0L);
+    }
+
     /** The notes from below wire level 8 go by the log alone, as builds of format 7 do. */
     private boolean matches(LastServed note) throws IOException {
         UUID group = note.group();
-        return note.vouchesFor(process(), lastWriteOf(group)) || note.vouchesFor(process(), lastLoggedWriteOf(group));
+        return matches(note, lastWriteOf(group)) || matches(note, lastLoggedWriteOf(group));
+    }
+
+    private boolean matches(LastServed note, LastServed.Stop own) throws IOException {
+        return tokens().stream()
+                .anyMatch(token -> note.vouchesFor(process(), new LastServed.Stop(own.term(), own.index(), token)));
     }
 
     private LastServed.Stop lastLoggedWriteOf(UUID group) throws IOException {
@@ -171,9 +208,6 @@ public final class StartCheck {
 
     private LastServed.Stop stopAt(Optional<Machine.Position> write) throws IOException {
         Machine.Position last = write.orElse(Machine.Position.NONE);
-        return new LastServed.Stop(
-                last.term(),
-                last.index(),
-                CheckedFile.read(folder.stopToken(), Long.class).orElse(0L));
+        return new LastServed.Stop(last.term(), last.index(), newestToken());
     }
 }

@@ -24,6 +24,7 @@ final class ClusterCommand {
     private static final Duration PATIENCE = Duration.ofMinutes(3);
     private static final int DEFAULT_NODES = 3;
     private static final int MAX_NODES = 100;
+    private static final String NO_CLUSTER = "_na_";
 
     @Command(name = "start", description = "Starts a new cluster, or the stopped nodes of the one in DIR.")
     void start(
@@ -158,11 +159,22 @@ final class ClusterCommand {
                 true);
     }
 
-    private static void found(Layout layout) throws IOException {
+    static void found(Layout layout) throws IOException {
         await(layout.nodes(), "listen", node -> layout.rest(node).poll("/").isPresent());
         // An earlier start may have got this far before it was interrupted.
         if (!holdsData(layout)) {
-            layout.rest(layout.nodes().getFirst()).require("POST", "/_cluster/_init?timeout=2m", PATIENCE);
+            RestClient first = layout.rest(layout.nodes().getFirst());
+            try {
+                first.require("POST", "/_cluster/_init?timeout=2m", PATIENCE);
+            } catch (IOException refused) {
+                // Or another may be running beside this one.
+                if (first.poll("/")
+                        .map(node -> node.path("cluster_uuid").asText(NO_CLUSTER))
+                        .orElse(NO_CLUSTER)
+                        .equals(NO_CLUSTER)) {
+                    throw refused;
+                }
+            }
         }
     }
 
