@@ -9,8 +9,11 @@
 **Fix.** `DateReader` gives an abbreviation the one offset that it has in SQL. It takes a long name only if the region's clocks went by that name at that instant, and refuses whatever means several instants or none. Searches read dates the same way.
 Rows from below wire level 8 [keep the earlier reading](k18-zone-rules-differ.md), so replicas and replays agree.
 
-**Test.** `DateReaderTest`.
+At first an ambiguous date in an earlier document turned NULL when another field was updated, or a backup was restored. Now only a client's new value is refused, even under `ignore_malformed`.
+A source that is read again, restored or imported gets the earlier builds' guess.
 
-**Cost.** `CST`, `IST`, `AST` and rare abbreviations need an offset beside them. An earlier document with such a date has NULL there once it is updated, or restored from a backup.
+**Tests.** `DateReaderTest` and `ZoneEditionsTest.anAmbiguousDateIsRefusedOnlyIfItIsNew`.
+
+**Cost.** `CST`, `IST`, `AST` and rare abbreviations need an offset beside them. An earlier document whose abbreviation was misread moves to the right instant when it is updated, or restored from a backup.
 
 **Left.** Which names a format takes at all is still up to the JDK's locale data. `PST` and `BST` mean what they do in PostgreSQL, though Manila and Dhaka use them too.

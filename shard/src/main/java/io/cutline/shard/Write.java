@@ -24,7 +24,7 @@ public sealed interface Write {
         };
     }
 
-    /** The same, for a document that an import read in this round. It is refused once that has ended. With 0 it never is. */
+    /** The same, for a document that an import read in this round. It is refused once that has ended. With 0 it is a client's own, and no copy. */
     default Write readInRound(int round) {
         return switch (this) {
             case Index index -> new Index(index.id(), index.source(), index.expected(), index.external(), round);

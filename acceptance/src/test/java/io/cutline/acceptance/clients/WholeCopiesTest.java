@@ -81,6 +81,17 @@ class WholeCopiesTest {
     }
 
     @Test
+    void aStoredDateThatWouldBeRefusedAsAmbiguous() throws IOException {
+        send("PUT /twice", "{}");
+        send("PUT /twice/_doc/1", "{'at': '2024-11-03T01:30[America/New_York]'}");
+        send("PUT /twice/_mapping", "{'properties': {'at': {'type': 'date'}}}");
+
+        assertBothCopiesAreWhole();
+
+        assertThat(column("SELECT at FROM twice")).containsExactly("2024-11-03T05:30:00Z");
+    }
+
+    @Test
     void aDocumentThatALaterFieldWouldRefuseForItsTwoNulls() throws IOException {
         send("PUT /nulls", "{}");
         send("PUT /nulls/_doc/1", "{'o': {'x': null}, 'o.x': null}");

@@ -1,6 +1,7 @@
 package io.cutline.server.rest;
 
 import com.google.common.primitives.Ints;
+import io.cutline.core.wire.WireLevel;
 import io.cutline.net.state.Admin;
 import io.cutline.net.state.IndexInfo;
 import io.cutline.server.http.Request;
@@ -22,10 +23,11 @@ public final class ImportRounds {
 
     private ImportRounds() {}
 
-    /** Gives a request's writes its round, if it names one. */
+    /** Gives a request's writes its round, if it names one. A restore's are copies too, in a round that never ends. */
     static UnaryOperator<Write> of(Request request) {
-        int round =
-                Ints.saturatedCast(Conditions.count(NAME, request.param(NAME).orElse("0")));
+        int round = RestoreKey.isIn(request) && WireLevel.allows(8)
+                ? Integer.MAX_VALUE
+                : Ints.saturatedCast(Conditions.count(NAME, request.param(NAME).orElse("0")));
         return round == 0 ? UnaryOperator.identity() : write -> write.readInRound(round);
     }
 

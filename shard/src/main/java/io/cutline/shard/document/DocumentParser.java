@@ -93,7 +93,11 @@ public final class DocumentParser {
 
     /** The value of each field by its position in the mapping, boxed as its column is, or null. An array is given as empty. */
     public Object[] parse(byte[] source) {
-        Reading reading = read(source, paths, Reading.Purpose.ACCEPT);
+        return parse(source, Reading.Purpose.ACCEPT);
+    }
+
+    private Object[] parse(byte[] source, Reading.Purpose purpose) {
+        Reading reading = read(source, paths, purpose);
         if (reading.metUnmapped() && newFields != null) {
             newFields.requireNone(source);
         }
@@ -110,6 +114,15 @@ public final class DocumentParser {
         // By a template its texts need no copies.
         cells = templates.learn(source) ? byTemplate(source) : null;
         return cells != null ? cells : Cells.of(source, values);
+    }
+
+    /** As {@link #cellsOf}, for a source that a restore or an import brings. */
+    public Cells cellsOfCopy(byte[] source) {
+        try {
+            return cellsOf(source);
+        } catch (CutlineException _) {
+            return Cells.of(source, parse(source, Reading.Purpose.ACCEPT_COPY));
+        }
     }
 
     /** Null if there is none for it. */

@@ -19,6 +19,7 @@ import java.time.Instant;
 import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.regex.Pattern;
 import org.apache.lucene.index.IndexWriter;
@@ -91,13 +92,9 @@ final class FieldValues {
 
     private Map<ZoneEdition, Object> readNullValues() {
         Map<ZoneEdition, Object> values = new EnumMap<>(ZoneEdition.class);
-        values.computeIfAbsent(ZoneEdition.JDK, edition -> edition.call(this::readNullValue));
-        try {
-            values.computeIfAbsent(ZoneEdition.SHIPPED, edition -> edition.call(this::readNullValue));
-        } catch (CutlineException _) {
-            // An earlier build may have mapped a date that is ambiguous.
+        for (ZoneEdition edition : ZoneEdition.values()) {
+            values.computeIfAbsent(edition, _ -> edition.call(this::readNullValue));
         }
-        values.computeIfAbsent(ZoneEdition.SHIPPED, _ -> values.get(ZoneEdition.JDK));
         return values;
     }
 
@@ -109,7 +106,7 @@ final class FieldValues {
         return Json.readObject(object.getBytes(StandardCharsets.UTF_8), json -> {
             json.nextToken();
             json.nextToken();
-            Object value = read(json);
+            Object value = read(json, false);
             json.nextToken();
             return value;
         });
@@ -142,6 +139,11 @@ final class FieldValues {
 
     /** The value at the current token, or null if that counts as missing. The parser does not move. */
     Object read(JsonParser json) throws IOException {
+        return read(json, true);
+    }
+
+    /** @param isNew false for a value that has been stored before, here or elsewhere. It may be a date that is ambiguous */
+    Object read(JsonParser json, boolean isNew) throws IOException {
         JsonToken token = json.currentToken();
         if (token == JsonToken.VALUE_NULL
                 || (emptyIsNull && token == JsonToken.VALUE_STRING && json.getTextLength() == 0)) {
@@ -157,13 +159,13 @@ final class FieldValues {
                 field.type() != FieldType.UNSIGNED_LONG || !needsAll64Bits(json),
                 "above 2^63 - 1, where a bigint ends");
         if (!ignoresMalformed) {
-            return convert(json, token);
+            return convert(json, token, isNew);
         }
         Json.text(json);
         try {
-            return convert(json, token);
+            return convert(json, token, isNew);
         } catch (CutlineException refusal) {
-            if (withLoss != null && withLoss.read(json) != null) {
+            if ((isNew && read(json, false) != null) || (withLoss != null && withLoss.read(json, false) != null)) {
                 throw refusal;
             }
             return null;
@@ -227,7 +229,7 @@ final class FieldValues {
                 && new BigInteger(json.getText()).shiftRight(Long.SIZE - 1).equals(BigInteger.ONE);
     }
 
-    private Object convert(JsonParser json, JsonToken token) throws IOException {
+    private Object convert(JsonParser json, JsonToken token, boolean isNew) throws IOException {
         boolean string = token == JsonToken.VALUE_STRING;
         return switch (field.type()) {
             case KEYWORD, WILDCARD, TEXT, MATCH_ONLY_TEXT -> {
@@ -246,9 +248,9 @@ final class FieldValues {
             case SCALED_FLOAT -> field.has(FieldOption.DECIMAL) ? units(json) : scaled(json);
             case NESTED -> throw refusal("expected an object, or an array of objects");
             case BOOLEAN -> flag(json);
-            case DATE -> 1000 * instant(json).toEpochMilli();
+            case DATE -> 1000 * instant(json, isNew).toEpochMilli();
             case DATE_NANOS -> {
-                Instant instant = instant(json);
+                Instant instant = instant(json, isNew);
                 yield 1_000_000 * instant.getEpochSecond() + instant.getNano() / 1000;
             }
         };
@@ -395,7 +397,7 @@ final class FieldValues {
         }
     }
 
-    private Instant instant(JsonParser json) throws IOException {
+    private Instant instant(JsonParser json, boolean isNew) throws IOException {
         boolean string = json.hasToken(JsonToken.VALUE_STRING);
         boolean surelyMillis = json.hasToken(JsonToken.VALUE_NUMBER_INT) && json.getTextLength() != "2024".length();
         if (formats == null && !string && (surelyMillis || !coerces)) {
@@ -410,8 +412,9 @@ final class FieldValues {
             throw refusal("these digits may be a date, seconds or milliseconds; give the field a format");
         }
         DateFormats usual = coerces ? DateFormats.DEFAULT : DateFormats.ISO;
-        Instant instant = (formats == null ? usual : formats)
-                .parse(text)
+        DateFormats own = formats == null ? usual : formats;
+        Instant instant = own.parse(text)
+                .or(() -> isNew ? Optional.empty() : ZoneEdition.JDK.call(() -> own.parse(text)))
                 .orElseThrow(() -> refusal(
                         formats == null
                                 ? "not an ISO 8601 date"

@@ -104,7 +104,7 @@ public final class NewFields {
 
     private Mapping grownToFit(List<Mapping.Field> found, byte[] source) {
         requireFit(found, source);
-        DocumentParser.read(source, paths.get(), Reading.Purpose.ACCEPT);
+        DocumentParser.read(source, paths.get(), Reading.Purpose.ACCEPT_COPY);
         return mapping.with(found);
     }
 
@@ -118,7 +118,7 @@ public final class NewFields {
             objects.firstFrom(field.name()).ifPresent(object -> nearObjects.put(object, mapping.dynamicAt(object)));
         }
         Mapping grown = new Mapping(List.copyOf(near), nearObjects, "", 0, 0).with(found);
-        DocumentParser.read(source, new MappedPaths(grown.fields()), Reading.Purpose.ACCEPT);
+        DocumentParser.read(source, new MappedPaths(grown.fields()), Reading.Purpose.ACCEPT_COPY);
     }
 
     private List<String> nestingAt(String path) {

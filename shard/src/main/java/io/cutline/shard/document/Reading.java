@@ -34,6 +34,8 @@ final class Reading {
     enum Purpose {
         /** A value that does not fit is refused. For the others it is null. */
         ACCEPT,
+        /** The same, but a date that is ambiguous is guessed, as it was where the source comes from. */
+        ACCEPT_COPY,
         STORE_AGAIN,
         /**
          * Only this keeps the elements of arrays, since a row does not store them. A nested field then has a list of its elements'
@@ -331,7 +333,7 @@ final class Reading {
         for (int position : positions) {
             if (misfits.isEmpty() || !misfits.containsKey(position)) {
                 try {
-                    take(position, paths.field(position).read(json), inArray);
+                    take(position, paths.field(position).read(json, purpose == Purpose.ACCEPT), inArray);
                 } catch (CutlineException refusal) {
                     misfit(position, refusal);
                 }
@@ -401,13 +403,17 @@ final class Reading {
     }
 
     private void misfit(int position, CutlineException refusal) {
-        if (purpose == Purpose.ACCEPT) {
+        if (refusesMisfits()) {
             throw refusal;
         }
         misfits.putIfAbsent(position, refusal);
     }
 
+    private boolean refusesMisfits() {
+        return purpose == Purpose.ACCEPT || purpose == Purpose.ACCEPT_COPY;
+    }
+
     private void skip() throws IOException {
-        Json.skip(json, purpose == Purpose.ACCEPT);
+        Json.skip(json, refusesMisfits());
     }
 }

@@ -74,7 +74,12 @@ final class EntryApplier {
                 case Write.Index index -> {
                     requireRound(index.id(), index.importRound());
                     check(index.id(), old, index.expected());
-                    yield put(index.id(), old, index.source(), numberAfter(index.id(), old, index.external()));
+                    yield put(
+                            index.id(),
+                            old,
+                            index.source(),
+                            index.importRound() > 0,
+                            numberAfter(index.id(), old, index.external()));
                 }
                 case Write.Create create -> create(create, old);
                 case Write.Update update -> update(update, doc -> Patch.byPath(doc, parser), old);
@@ -141,7 +146,12 @@ final class EntryApplier {
                     create.id(),
                     "document was deleted (current version [" + old.version().number() + "])");
         }
-        return put(create.id(), old, create.source(), numberAfter(create.id(), old, create.external()));
+        return put(
+                create.id(),
+                old,
+                create.source(),
+                create.importRound() > 0,
+                numberAfter(create.id(), old, create.external()));
     }
 
     private WriteResult update(Write.Update update, Function<byte[], Patch> reading, Newest old) throws IOException {
@@ -154,7 +164,7 @@ final class EntryApplier {
         check(update.id(), old, update.expected());
         long number = numberAfter(update.id(), old, Optional.empty());
         if (!(old instanceof Newest.Row row)) {
-            return put(update.id(), old, update.upsert().orElseThrow(), number);
+            return put(update.id(), old, update.upsert().orElseThrow(), false, number);
         }
         if (rewrittenBytes > Shard.MOST_REWRITTEN_BYTES) {
             throw ErrorCode.OVERLOADED.error(
@@ -206,9 +216,9 @@ final class EntryApplier {
                 : new WriteResult.NothingToDelete(Optional.of(version));
     }
 
-    private WriteResult put(String id, Newest old, byte[] source, long number) {
+    private WriteResult put(String id, Newest old, byte[] source, boolean isCopy, long number) {
         turn.growTo(bytesOfCopies(source.length));
-        return put(id, old, parsing(() -> parser.cellsOf(source)), number);
+        return put(id, old, parsing(() -> isCopy ? parser.cellsOfCopy(source) : parser.cellsOf(source)), number);
     }
 
     private WriteResult put(String id, Newest old, Cells cells, long number) {

@@ -11,6 +11,7 @@ import io.cutline.core.expr.value.ZoneEdition;
 import io.cutline.shard.ScanSpec;
 import io.cutline.shard.Shard;
 import io.cutline.shard.Write;
+import io.cutline.shard.WriteResult;
 import io.cutline.shard.document.DateText;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -20,8 +21,11 @@ import java.time.ZoneId;
 import java.time.ZonedDateTime;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The JDK gives Oslo the history of Berlin, which had no summer time in 1960. The shipped rules know that Oslo had. */
 class ZoneEditionsTest {
@@ -69,6 +73,42 @@ class ZoneEditionsTest {
         assertThat(text.parse("1960-07-01 12:00", false)).contains(SHIPPED);
         assertThat(text.format(SHIPPED)).isEqualTo("1960-07-01 12:00 Europe/Oslo");
         assertThat(text.parse("1960-07-01 12:00 " + text.zone(), false)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anAmbiguousDateIsRefusedOnlyIfItIsNew(boolean ignoresMalformed) throws IOException {
+        var at = new Mapping.Field(
+                "at",
+                FieldType.DATE,
+                ignoresMalformed
+                        ? Map.of(FieldOption.COERCE, "", FieldOption.IGNORE_MALFORMED, "")
+                        : Map.of(FieldOption.COERCE, ""));
+        Mapping mapping = new Mapping(List.of(at));
+        byte[] source = json("{'at': @, 'late': @, 'n': 0}".replace("@", "'2024-11-03T01:30[America/New_York]'"));
+        byte[] plain = json("{'at': @, 'late': @, 'n': 0}".replace("@", "'2024-11-03T05:30Z'"));
+        try (OneShard one = new OneShard(folder, OneShard.ROOMY)) {
+            one.shard.apply(
+                    new Shard.Stamp(0, 1, 0, ZoneEdition.JDK), mapping, List.of(new Write.Create("earlier", source)));
+
+            List<WriteResult> results = one.shard.apply(
+                    new Shard.Stamp(1, 1, 0),
+                    mapping,
+                    List.of(
+                            new Write.Create("plain", plain),
+                            new Write.Update("earlier", json("{'n': 1}"), Optional.empty(), Optional.empty()),
+                            new Write.Create("copied", source).readInRound(1),
+                            new Write.Create("new", source)));
+
+            assertThat(results).map(WriteResult.Applied.class::isInstance).containsExactly(true, true, true, false);
+            long guessed = 1000 * Instant.parse("2024-11-03T05:30:00Z").toEpochMilli();
+            var both = new ScanSpec(List.of(at.column(), date("late").column()), Expr.TRUE, List.of(), List.of(0, 1));
+            assertThat(one.rows(both, one.shard.maxSeqNo())).hasSize(3).containsOnly(List.of(guessed, guessed));
+        }
+    }
+
+    private static byte[] json(String text) {
+        return text.replace('\'', '"').getBytes(StandardCharsets.UTF_8);
     }
 
     private static void assertBothEditions(OneShard one) {
