@@ -28,12 +28,13 @@ def set_ahead(node: int, seconds: float) -> None:
     os.close(knob)
 
 
-def prepare() -> None:
+def prepare(clocks: tuple[str, ...] = ("MONOTONIC", "BOOTTIME")) -> None:
     """Call it after any Links is made, and before the Cluster, which may have nine nodes."""
     with open(f"{PRODUCT}/acceptance/src/test/resources/suspend.c") as f:
         source = f.read().replace('getenv("SUSPENDED")', "own_knob()")
     source = source.replace("#include <time.h>", "#include <time.h>" + OWN_KNOB)
-    source = source.replace("clock == CLOCK_MONOTONIC", "clock == CLOCK_MONOTONIC || clock == CLOCK_BOOTTIME") + LOOK_UP
+    moved = " || ".join(f"clock == CLOCK_{clock}" for clock in clocks)
+    source = source.replace("clock == CLOCK_MONOTONIC", moved) + LOOK_UP
     command = ["gcc", "-shared", "-fPIC", "-Wl,-Bsymbolic", "-o", f"{KNOB}.so", "-xc", "-", "-ldl"]
     subprocess.run(command, input=source.encode(), check=True)
     for node in range(10):

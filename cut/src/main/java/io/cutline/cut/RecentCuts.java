@@ -135,7 +135,8 @@ final class RecentCuts {
 
     private CutLease lease(DatedCut dated) {
         long id = dated.cut().id();
-        if (ageOf(dated).compareTo(MAX_AGE) > 0) {
+        // By this node's clock alone, or one peer's jump would end the cuts of all.
+        if (dated.ageAt(scheduler.nanoTime()).compareTo(MAX_AGE) > 0) {
             throw gone(id);
         }
         synchronized (this) {

@@ -17,6 +17,7 @@ import io.cutline.net.state.IndexSettings;
 import io.cutline.net.state.MetadataBlob;
 import io.cutline.net.state.NodeInfo;
 import io.cutline.net.state.NodeTraits;
+import io.cutline.net.state.OtherClocks;
 import io.cutline.net.state.Timings;
 import io.cutline.raft.LeaderLog;
 import io.cutline.raft.RaftReplica;
@@ -105,6 +106,8 @@ final class CutWorld {
 
     /** By node, a state that it shows in place of the true one. */
     final Map<String, ClusterState> laggingStates = new HashMap<>();
+
+    private OtherClocks otherClocks = OtherClocks.NONE;
 
     /** By node, its shards, where a test has any. */
     final Map<String, LocalShards> shards = new HashMap<>();
@@ -343,11 +346,20 @@ final class CutWorld {
         };
     }
 
+    void tellEveryNode(OtherClocks said) {
+        otherClocks = said;
+    }
+
     private Catalog catalog(String node) {
         return new Catalog() {
             @Override
             public ClusterState state() {
                 return laggingStates.getOrDefault(node, state);
+            }
+
+            @Override
+            public OtherClocks otherClocks() {
+                return otherClocks;
             }
 
             @Override

@@ -71,6 +71,16 @@ class RecentCutsTest {
     }
 
     @Test
+    void aJumpOfAPeersClockAgesItButDoesNotEndIt() {
+        first.close();
+        world.tellEveryNode(_ -> Duration.ofHours(1).toNanos());
+
+        assertThat(recall("n3", first.cut().id()))
+                .isCompletedWithValueMatching(
+                        lease -> lease.ageMillis() > Duration.ofHours(1).toMillis());
+    }
+
+    @Test
     void eachReadRenewsItAndThenItGoes() {
         first.close();
         for (String node : List.of("n3", "n8", "n0")) {

@@ -1,6 +1,8 @@
 package io.cutline.simulation;
 
+import com.google.common.base.Suppliers;
 import io.cutline.core.CutlineException;
+import io.cutline.core.rpc.AwakeClock;
 import io.cutline.core.rpc.NoReply;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Scheduler;
@@ -47,6 +49,7 @@ public final class SimNode implements Scheduler, Transport {
     private final Set<String> peers = new HashSet<>();
     private final Map<Rpc.Lane, Long> stalledUntilNanos = new EnumMap<>(Rpc.Lane.class);
     private final Map<String, Long> callsByName = new HashMap<>();
+    private final Supplier<AwakeClock> awakeClock = Suppliers.memoize(Scheduler.super::awakeClock);
     private long calls;
     private long repliedBytes;
     private State state = State.RUNNING;
@@ -152,6 +155,11 @@ public final class SimNode implements Scheduler, Transport {
     @Override
     public long nanoTime() {
         return clock.nanoTime();
+    }
+
+    @Override
+    public AwakeClock awakeClock() {
+        return awakeClock.get();
     }
 
     @Override

@@ -55,7 +55,8 @@ final class Fetcher implements Seed.Source {
             if (!isInTouch()) {
                 setbacks.forget(index.uuid());
                 throw e;
-            } else if (!setbacks.isHopeless(index.uuid(), e, System.nanoTime())) {
+            } else if (!setbacks.isHopeless(
+                    index.uuid(), index.restoring().orElseThrow().repository(), e, System.nanoTime())) {
                 throw e;
             }
             giveUp(index, group, Parts.reasonOf(e));
@@ -107,7 +108,7 @@ final class Fetcher implements Seed.Source {
                                         .fetch(
                                                 shards.get(number),
                                                 folders.apply(number),
-                                                () -> setbacks.forget(index.uuid()));
+                                                () -> setbacks.pieceArrived(index.uuid(), source.repository()));
                                 return number;
                             });
                 });

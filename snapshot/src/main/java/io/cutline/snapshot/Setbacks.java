@@ -19,19 +19,29 @@ final class Setbacks {
     /** Wrong bytes that come again and again were not spoiled on the way. */
     private static final Duration PATIENCE_WITH_DAMAGE = Duration.ofSeconds(10);
 
-    /** By index, so that a group's replacement carries on from it. */
-    private final Map<UUID, Long> failingSinceNanos = new ConcurrentHashMap<>();
+    private record Failing(String repository, long sinceNanos, boolean isOfItsOwnPieces) {}
 
-    /** For when a piece has arrived, or the failures say nothing of the repository. */
+    /** By index, so that a group's replacement carries on from it. */
+    private final Map<UUID, Failing> failing = new ConcurrentHashMap<>();
+
+    /** For when the failures say nothing of the repository. */
     void forget(UUID index) {
-        failingSinceNanos.remove(index);
+        failing.remove(index);
+    }
+
+    /** An outage of the repository is then over for every index, even one that is waiting for its turn. */
+    void pieceArrived(UUID index, String repository) {
+        forget(index);
+        failing.values().removeIf(other -> other.repository().equals(repository) && !other.isOfItsOwnPieces());
     }
 
     /** Notes a failure, and says whether there have been nothing but failures for too long. */
-    boolean isHopeless(UUID index, Exception failure, long nowNanos) {
+    boolean isHopeless(UUID index, String repository, Exception failure, long nowNanos) {
         boolean isDamage = failure instanceof Damaged && !(failure instanceof Damaged.Missing);
-        return nowNanos - failingSinceNanos.computeIfAbsent(index, _ -> nowNanos)
-                >= (isDamage ? PATIENCE_WITH_DAMAGE : PATIENCE).toNanos();
+        Failing run = failing.compute(
+                index,
+                (_, before) -> new Failing(repository, before == null ? nowNanos : before.sinceNanos(), isDamage));
+        return nowNanos - run.sinceNanos() >= (isDamage ? PATIENCE_WITH_DAMAGE : PATIENCE).toNanos();
     }
 
     /** Two voters can start a group, and later fill a third. A node whose group has been replaced has no say. */

@@ -27,9 +27,18 @@ class SetbacksTest {
     @Test
     void eachPieceBeginsTheMinuteAgain() {
         assertThat(isHopeless(new IOException(), 0)).isFalse();
-        setbacks.forget(INDEX);
+        setbacks.pieceArrived(INDEX, "r");
         assertThat(isHopeless(new IOException(), 65)).isFalse();
         assertThat(isHopeless(new IOException(), 125)).isTrue();
+    }
+
+    @Test
+    void anIndexThatWaitsForItsTurnIsNotFailingWhileItsRepositoryServesOthers() {
+        assertThat(isHopeless(new IOException(), 0)).isFalse();
+        setbacks.pieceArrived(new UUID(3, 3), "r");
+        assertThat(isHopeless(new IOException(), 85)).isFalse();
+        setbacks.pieceArrived(new UUID(3, 3), "another");
+        assertThat(isHopeless(new IOException(), 145)).isTrue();
     }
 
     @Test
@@ -55,7 +64,8 @@ class SetbacksTest {
     }
 
     private boolean isHopeless(IOException failure, int seconds) {
-        return setbacks.isHopeless(INDEX, failure, Duration.ofSeconds(seconds).toNanos());
+        return setbacks.isHopeless(
+                INDEX, "r", failure, Duration.ofSeconds(seconds).toNanos());
     }
 
     private static ClusterState giveUp(ClusterState state, GroupInfo group, String node) {

@@ -65,7 +65,7 @@ final class LeaderCache {
         this.health = health;
         this.relays = relays;
         this.scheduler = scheduler;
-        awakeClock = new AwakeClock(scheduler);
+        awakeClock = scheduler.awakeClock();
     }
 
     /** The clock by which leaders' times are heard. */

@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -37,6 +38,7 @@ final class Grants {
     }
 
     private final Duration writeLease;
+    private final LongUnaryOperator awake;
     private final long termBeganNanos;
     private final Map<Holder, Heard> heard = new HashMap<>();
     private final Map<Holder, Long> grantedNanos = new HashMap<>();
@@ -45,7 +47,9 @@ final class Grants {
 
     private OptionalLong confirmedNanos = OptionalLong.empty();
 
-    Grants(Duration writeLease, long nowNanos) {
+    /** @param awake turns a reading of this node's clock into one without its leaps, since a jump here ends no lease elsewhere */
+    Grants(Duration writeLease, long nowNanos, LongUnaryOperator awake) {
+        this.awake = awake;
         this.writeLease = writeLease;
         termBeganNanos = nowNanos;
     }
@@ -57,7 +61,8 @@ final class Grants {
 
     boolean wasLatelyConfirmed(long nowNanos) {
         return confirmedNanos.isPresent()
-                && !hasPassed(Lease.LENGTH.dividedBy(2), confirmedNanos.getAsLong(), nowNanos);
+                && nowNanos - confirmedNanos.getAsLong()
+                        <= Lease.LENGTH.dividedBy(2).toNanos();
     }
 
     void asked(Holder holder, long version, Set<UUID> closed) {
@@ -165,7 +170,7 @@ final class Grants {
         return hasPassed(Lease.surelyLapsed(lease), grantedNanos.getOrDefault(holder, termBeganNanos), nowNanos);
     }
 
-    private static boolean hasPassed(Duration time, long sinceNanos, long nowNanos) {
-        return nowNanos - sinceNanos > time.toNanos();
+    private boolean hasPassed(Duration time, long sinceNanos, long nowNanos) {
+        return awake.applyAsLong(nowNanos) - awake.applyAsLong(sinceNanos) > time.toNanos();
     }
 }

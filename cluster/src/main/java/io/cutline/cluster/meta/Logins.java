@@ -2,6 +2,7 @@ package io.cutline.cluster.meta;
 
 import com.google.common.collect.Streams;
 import io.cutline.cluster.NodeConfig;
+import io.cutline.core.rpc.AwakeClock;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
@@ -61,6 +62,7 @@ public final class Logins {
 
     private final Transport transport;
     private final Scheduler scheduler;
+    private final AwakeClock awake;
     private final Catalog catalog;
     private final LongFunction<CompletableFuture<Void>> spreadToWriters;
     private final Lease word;
@@ -89,6 +91,7 @@ public final class Logins {
             LongFunction<CompletableFuture<Void>> spreadToWriters) {
         this.transport = transport;
         this.scheduler = scheduler;
+        awake = scheduler.awakeClock();
         this.catalog = catalog;
         this.spreadToWriters = spreadToWriters;
         word = new Lease(
@@ -104,7 +107,7 @@ public final class Logins {
 
     /** To be told of each new state, on the scheduler's thread. */
     public void see(ClusterState state) {
-        long now = scheduler.nanoTime();
+        long now = awake.nanoTime();
         Set<GroupInfo> present = state.groups().collect(Collectors.toSet());
         formerGroups.values().removeIf(nanos -> now - nanos > REMEMBER_GROUPS_NANOS);
         seen.groups()
@@ -217,7 +220,7 @@ public final class Logins {
     /** One wait for a version to be known. */
     private final class Spread {
         private final long version = Math.max(catalog.lastRevocation(), told.version());
-        private final long startNanos = scheduler.nanoTime();
+        private final long startNanos = awake.nanoTime();
         private final Set<String> heard = new HashSet<>();
         private final CompletableFuture<Void> done = spreadToWriters.apply(version);
 
@@ -244,10 +247,10 @@ public final class Logins {
 
         private void judge() {
             Duration lastWord = Lease.surelyLapsed(WORD_LASTS);
-            boolean queriesWillHaveEnded = scheduler.nanoTime() - startNanos
+            boolean queriesWillHaveEnded = awake.nanoTime() - startNanos
                     >= Lease.surelyLapsed(Lease.LENGTH).minus(lastWord).toNanos();
             if (queriesWillHaveEnded && beyondGap.isDone() && everyQuorumKnows()) {
-                scheduler.schedule(lastWord, () -> done.complete(null));
+                awake.onceAt(awake.nanoTime() + lastWord.toNanos(), () -> done.complete(null));
             } else if (!done.isDone()) {
                 scheduler.schedule(RETRY_PAUSE, this::askTheRest);
             }
@@ -259,7 +262,7 @@ public final class Logins {
             return Streams.concat(
                             formerGroups.keySet().stream()
                                     .filter(group ->
-                                            scheduler.nanoTime() - formerGroups.get(group) <= REMEMBER_GROUPS_NANOS),
+                                            awake.nanoTime() - formerGroups.get(group) <= REMEMBER_GROUPS_NANOS),
                             now.groups(),
                             now.deletions().values().stream().flatMap(deletion -> deletion.groups().stream()))
                     .noneMatch(group -> now.mayHaveUnawareQuorum(group, heard::contains));

@@ -117,7 +117,7 @@ public final class MetadataClient implements Catalog {
         this.scheduler = scheduler;
         this.otherClocks = otherClocks;
         this.voters = voters;
-        awakeClock = new AwakeClock(scheduler);
+        awakeClock = scheduler.awakeClock();
         lease = new Lease(
                 scheduler,
                 otherClocks,
@@ -391,8 +391,7 @@ public final class MetadataClient implements Catalog {
 
     private <Q> CompletableFuture<Void> outlast(Duration length, Rpc<Q, Boolean> haveAllHeard, Q news) {
         CompletableFuture<Void> done = new CompletableFuture<>();
-        Scheduler.Timer timer = scheduler.schedule(Lease.surelyLapsed(length), () -> done.complete(null));
-        done.whenComplete((_, _) -> timer.cancel());
+        awakeClock.onceAt(awakeClock.nanoTime() + Lease.surelyLapsed(length).toNanos(), () -> done.complete(null));
         attempt(
                 node -> transport
                         .call(node, haveAllHeard, news, MetadataCalls.SPREAD_LIMIT.plusSeconds(1))

@@ -104,7 +104,7 @@ final class MetadataLeader {
         reign = random.nextLong(1, Long.MAX_VALUE);
         continuity = new Continuity(replica, term, keeper, lastTickNanos);
         heartbeats = new Heartbeats(lastTickNanos);
-        grants = new Grants(writeLease, lastTickNanos);
+        grants = new Grants(writeLease, lastTickNanos, scheduler.awakeClock()::at);
         stalledIndices = new StalledIndices(random);
         confirmAtNanos = lastTickNanos;
         answersLeft = answersPerTick();

@@ -41,7 +41,7 @@ class ForcedActsTest {
     private static final long BEFORE_THE_LAPSE = NodeConfig.WRITE_LEASE.toNanos();
     private static final long AFTER_THE_LAPSE = Duration.ofSeconds(64).toNanos();
 
-    private final Grants grants = new Grants(NodeConfig.WRITE_LEASE, 0);
+    private final Grants grants = new Grants(NodeConfig.WRITE_LEASE, 0, nanos -> nanos);
     private ClusterState state =
             new ClusterState(1, Map.of("a", up("a"), "b", up("b"), "c", up("c")), Map.of("t", INDEX));
 

@@ -21,7 +21,7 @@ class GrantsTest {
     void aDeletionWaitsForTheLeaseOfANodeThatWasReplaced() {
         NodeInfo first = new NodeInfo("a", "old:9300", "", "", "", true, false);
         NodeInfo second = new NodeInfo("a", "new:9300", "", "", "", true, false);
-        Grants grants = new Grants(NodeConfig.WRITE_LEASE, 0);
+        Grants grants = new Grants(NodeConfig.WRITE_LEASE, 0, nanos -> nanos);
         grants.asked(Holder.of(second), 1, Set.of(DELETION.index()));
 
         assertThat(grants.due(listing(second), 0)).isPresent();

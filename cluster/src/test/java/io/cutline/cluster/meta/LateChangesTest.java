@@ -182,6 +182,30 @@ class LateChangesTest {
                         assertThat(client.listedFor(cut)).isBetween(Duration.ofSeconds(40), Duration.ofSeconds(45)));
     }
 
+    @ParameterizedTest(name = "on {0}")
+    @ValueSource(strings = {"n0", "n1"})
+    void aJumpOfTheClockEndsNoOtherNodesLease(String jumping) {
+        SimNode node = sim.node(jumping).orElseThrow();
+        sim.network().isolate("n2", NODES);
+        long version = submit("n1", new Command.Drain("n1", true)).getNow(0L);
+        CompletableFuture<Boolean> heldWhenSpread = clients.get("n1")
+                .spreadToLeased(version)
+                .thenApply(_ -> clients.get("n2").holdsLease());
+
+        List<SimNode> others = NODES.stream()
+                .filter(name -> !name.equals(jumping))
+                .map(name -> sim.node(name).orElseThrow())
+                .toList();
+        node.pause();
+        others.forEach(other -> other.clock().runAt(0));
+        sim.run(Duration.ofSeconds(12));
+        others.forEach(other -> other.clock().runAt(1));
+        node.resume();
+        sim.run(Duration.ofSeconds(30));
+
+        assertThat(heldWhenSpread).isCompletedWithValue(false);
+    }
+
     @Test
     void aChangeWhoseAnswerWasLostIsNotAppliedAgainAfterThousandsOfOthers() {
         sim.network().block("n0", "n2");

@@ -1,7 +1,9 @@
 package io.cutline.core.rpc;
 
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -15,10 +17,16 @@ public final class AwakeClock {
     /** A creation of an index waits for a node that is silent for less, and the expiry of a request leaves as much to spare. */
     private static final Duration LEAST_LEAP = Duration.ofSeconds(1);
 
+    private static final int LEAPS_KEPT = 1000;
+
     /** Two readings of the scheduler's clock, with none between them. */
     public record Leap(long fromNanos, long toNanos) {}
 
+    /** A leap, and the sum of those before it. */
+    private record Counted(Leap leap, long earlierNanos) {}
+
     private final Scheduler scheduler;
+    private final Deque<Counted> leaps = new ArrayDeque<>();
     private final List<Consumer<Leap>> listeners = new ArrayList<>();
     private long readNanos;
     private long leaptNanos;
@@ -33,7 +41,12 @@ public final class AwakeClock {
     public synchronized void look() {
         long now = scheduler.nanoTime();
         if (now - readNanos > LEAST_LEAP.toNanos()) {
-            listeners.forEach(listener -> listener.accept(new Leap(readNanos, now)));
+            Leap leap = new Leap(readNanos, now);
+            listeners.forEach(listener -> listener.accept(leap));
+            leaps.addFirst(new Counted(leap, leaptNanos));
+            if (leaps.size() > LEAPS_KEPT) {
+                leaps.removeLast();
+            }
             leaptNanos += now - readNanos;
         }
         readNanos = now;
@@ -44,10 +57,18 @@ public final class AwakeClock {
         return readNanos - leaptNanos;
     }
 
-    /** What this will read when the scheduler's clock reads that, unless it leaps again. */
+    /** What this read when the scheduler's clock read that, or will read unless it leaps again. */
     public synchronized long at(long schedulerNanos) {
         look();
-        return schedulerNanos - leaptNanos;
+        long leftOutNanos = leaptNanos;
+        for (Counted counted : leaps) {
+            if (schedulerNanos - counted.leap().toNanos() >= 0) {
+                break;
+            }
+            leftOutNanos = counted.earlierNanos()
+                    + Math.max(0, schedulerNanos - counted.leap().fromNanos());
+        }
+        return schedulerNanos - leftOutNanos;
     }
 
     /** The listener must take no lock. */

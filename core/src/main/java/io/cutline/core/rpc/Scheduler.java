@@ -9,6 +9,11 @@ public interface Scheduler extends Executor {
     /** This node's clock. It means nothing on another node, or after a restart. */
     long nanoTime();
 
+    /** For a wait whose end must also have come on other nodes. A scheduler with several such users gives them one clock. */
+    default AwakeClock awakeClock() {
+        return new AwakeClock(this);
+    }
+
     Timer schedule(Duration delay, Runnable task);
 
     /** Runs a task now, and again {@code pause} after each run ends, even if that run threw. */

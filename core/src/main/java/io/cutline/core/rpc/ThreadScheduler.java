@@ -1,11 +1,13 @@
 package io.cutline.core.rpc;
 
+import com.google.common.base.Suppliers;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,6 +29,7 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
             new TreeSet<>(Comparator.comparingLong(Task::dueNanos).thenComparingLong(Task::number));
     private final LongSupplier clock;
     private final Thread thread;
+    private final Supplier<AwakeClock> awakeClock = Suppliers.memoize(Scheduler.super::awakeClock);
     private long lastNumber;
     private long asleepUntilNanos;
     private boolean closed;
@@ -45,6 +48,11 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
     @Override
     public long nanoTime() {
         return clock.getAsLong();
+    }
+
+    @Override
+    public AwakeClock awakeClock() {
+        return awakeClock.get();
     }
 
     @Override
