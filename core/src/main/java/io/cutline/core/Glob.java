@@ -1,6 +1,7 @@
 package io.cutline.core;
 
 import io.cutline.core.cpu.Effort;
+import java.util.List;
 
 /** Patterns of names, in which a star stands for any text and nothing else is special. */
 public final class Glob {
@@ -10,6 +11,32 @@ public final class Glob {
 
     public static boolean matches(String pattern, CharSequence name) {
         return Progress.of(pattern).over(name).matches(name);
+    }
+
+    /** Whether a list of patterns selects what goes by these names. The last pattern that matches any of them decides. */
+    public static boolean selects(List<String> patterns, List<String> names) {
+        for (String pattern : patterns.reversed()) {
+            String bare = bare(pattern, patterns);
+            if (names.stream().anyMatch(name -> matches(bare, name))) {
+                return !takesAway(pattern, patterns);
+            }
+        }
+        return false;
+    }
+
+    /** The same, for patterns with commas between them. */
+    public static boolean selects(String patterns, String name) {
+        return selects(List.of(patterns.split(",", -1)), List.of(name));
+    }
+
+    /** After the first pattern of a list, a minus takes away what it matches. */
+    public static boolean takesAway(String pattern, List<String> list) {
+        return pattern.startsWith("-") && !pattern.equals(list.getFirst());
+    }
+
+    /** A pattern of a list, without such a minus. */
+    public static String bare(String pattern, List<String> list) {
+        return takesAway(pattern, list) ? pattern.substring(1) : pattern;
     }
 
     /**

@@ -100,14 +100,16 @@ public final class Snapshots {
             throws IOException {
         List<SnapshotName> all = parts.archive(repository).list();
         for (String pattern : patterns) {
+            // A misspelled exclusion must not delete what it was to spare.
+            String name = Glob.bare(pattern, patterns);
             if (!mayBeMissing
-                    && !pattern.contains("*")
-                    && all.stream().noneMatch(snapshot -> snapshot.name().equals(pattern))) {
-                throw missing(repository, pattern);
+                    && !name.contains("*")
+                    && all.stream().noneMatch(snapshot -> snapshot.name().equals(name))) {
+                throw missing(repository, name);
             }
         }
         return all.stream()
-                .filter(snapshot -> patterns.stream().anyMatch(pattern -> Glob.matches(pattern, snapshot.name())))
+                .filter(snapshot -> Glob.selects(patterns, List.of(snapshot.name())))
                 .toList();
     }
 

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -150,6 +151,62 @@ class OpenSearchConventionsTest {
                         .findValues("_id"))
                 .map(JsonNode::asInt)
                 .isEqualTo(IntStream.range(0, 50).boxed().toList());
+    }
+
+    @Test
+    void aPatternOrAListIsNeverTakenForAMissingName() {
+        put("/kept-1", "{'aliases': {'keeper': {}}}").require();
+        for (String name : List.of("kept-*", "kept-1,kept-2", "_all", "%3Ckept-1%3E", "far:kept-1")) {
+            assertThat(rest.delete("/" + name + "?ignore_unavailable=true").status())
+                    .as(name)
+                    .isEqualTo(400);
+            assertThat(rest.get("/" + name).status()).as(name).isEqualTo(400);
+        }
+        assertThat(rest.get("/%3Ckept-1%3E/_count?ignore_unavailable=true").status())
+                .isEqualTo(400);
+        for (String path :
+                List.of("/_alias/keep*", "/_alias/other,keeper", "/kept-*/_alias/keeper", "/_all/_alias/keeper")) {
+            assertThat(rest.get(path).require().at("/kept-1/aliases").has("keeper"))
+                    .as(path)
+                    .isTrue();
+        }
+        assertThat(rest.get("/kept-*,-kept-1/_alias").require()).isEmpty();
+    }
+
+    @Test
+    void aMappingGoesToEveryIndexOfAnAliasOrToNone() {
+        put("/rolled-1", "{'aliases': {'rolled': {}}}").require();
+        put(
+                        "/rolled-2",
+                        "{'aliases': {'rolled': {'is_write_index': true}}, 'mappings': {'properties': {'k': {'type': 'keyword'}}}}")
+                .require();
+
+        put("/rolled/_mapping", "{'properties': {'n': {'type': 'long'}}}").require();
+        assertThat(put("/rolled/_mapping", "{'properties': {'k': {'type': 'long'}}}")
+                        .status())
+                .isEqualTo(400);
+
+        JsonNode both = rest.get("/rolled/_mapping").require();
+        assertThat(both.at("/rolled-1/mappings/properties")).hasToString("{\"n\":{\"type\":\"long\"}}");
+        assertThat(both.at("/rolled-2/mappings/properties/n/type").asText()).isEqualTo("long");
+    }
+
+    @Test
+    void whoeverLosesTheRaceToCreateAnIndexMayWriteToItAtOnce() {
+        for (int round = 0; round < 3; round++) {
+            String index = "/topic-" + round;
+            List<CompletableFuture<Integer>> writes = IntStream.range(0, 3)
+                    .mapToObj(node -> CompletableFuture.supplyAsync(
+                            () -> {
+                                cluster.rest(node).put(index, "{}");
+                                return cluster.rest(node)
+                                        .put(index + "/_doc/" + node, "{}")
+                                        .status();
+                            },
+                            Thread::startVirtualThread))
+                    .toList();
+            assertThat(writes).extracting(CompletableFuture::join).containsOnly(201);
+        }
     }
 
     @Test

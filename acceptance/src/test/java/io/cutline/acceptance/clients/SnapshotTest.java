@@ -224,6 +224,22 @@ class SnapshotTest {
     }
 
     @Test
+    void aDeletionSparesWhatItExcludes() {
+        register("thinned", FAST);
+        send("PUT /thinned", "{}").require();
+        List.of("daily-1", "monthly-1")
+                .forEach(name -> send("PUT /_snapshot/thinned/" + name + WAIT, "{'indices': 'thinned'}")
+                        .require());
+
+        assertThat(send("DELETE /_snapshot/thinned/*,-montly-1", "").status()).isEqualTo(404);
+        send("DELETE /_snapshot/thinned/*,-monthly-*", "").require();
+
+        assertThat(send("GET /_snapshot/thinned/*", "").require().findValuesAsText("snapshot"))
+                .containsExactly("monthly-1");
+        send("DELETE /thinned", "").require();
+    }
+
+    @Test
     void ofSeveralRestoresAtOnceOneTakesTheAlias() {
         register("rivals", FAST);
         send("PUT /rival", "{'aliases': {'contested': {}}}").require();

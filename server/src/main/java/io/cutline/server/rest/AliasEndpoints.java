@@ -3,7 +3,9 @@ package io.cutline.server.rest;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.Glob;
 import io.cutline.core.access.Audit;
 import io.cutline.core.access.Right;
 import io.cutline.cut.CutService;
@@ -12,16 +14,20 @@ import io.cutline.net.state.AliasChange;
 import io.cutline.net.state.AliasWrites;
 import io.cutline.net.state.Catalog;
 import io.cutline.net.state.ClusterState;
+import io.cutline.net.state.FormerNames;
 import io.cutline.net.state.IndexInfo;
+import io.cutline.plan.algebra.Lists;
 import io.cutline.server.http.Harmless;
 import io.cutline.server.http.Json;
 import io.cutline.server.http.Reply;
 import io.cutline.server.http.Request;
 import io.cutline.server.http.Router;
+import io.cutline.server.search.IndexNames;
 import io.cutline.server.security.AuditLog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 
 /** Other names for indices. Changing one takes the right to administer both names. */
@@ -159,23 +165,20 @@ public final class AliasEndpoints {
         return names.stream().map(JsonNode::asText).toList();
     }
 
-    private static List<IndexInfo> requireNamed(ClusterState state, String name) {
-        List<IndexInfo> named = state.named(name);
-        return named.isEmpty() ? List.of(state.requireIndex(name)) : named;
-    }
-
     private Reply list(Request request) {
-        String name = request.segment("index");
+        List<String> names = IndexNames.split(Objects.requireNonNullElse(request.segment("index"), "*"));
         String alias = request.segment("alias");
-        if (name != null && !name.contains("*")) {
-            request.caller().require(Right.READ, name);
-        }
-        var readable = catalog.sync().join().withOnly(index -> request.caller().may(Right.READ, index));
+        List<String> wanted = IndexNames.split(Objects.requireNonNullElse(alias, "*"));
+        List<String> plain = Lists.filter(names, name -> !name.contains("*") && !Glob.takesAway(name, names));
+        plain.forEach(name -> request.caller().require(Right.READ, name));
+        ClusterState readable =
+                catalog.sync().join().withOnly(index -> request.caller().may(Right.READ, index));
+        plain.stream().filter(name -> readable.named(name).isEmpty()).forEach(readable::requireIndex);
         ObjectNode json = Json.object();
-        for (IndexInfo index : name == null ? readable.indices().values() : requireNamed(readable, name)) {
-            ObjectNode aliases = render(index.aliases());
-            if (alias == null || aliases.has(alias)) {
-                json.putObject(index.name()).set("aliases", alias == null ? aliases : aliases.retain(alias));
+        for (IndexInfo index : readable.indices().values()) {
+            ObjectNode aliases = render(Maps.filterKeys(index.aliases(), own -> Glob.selects(wanted, List.of(own))));
+            if (Glob.selects(names, FormerNames.namesOf(index)) && (alias == null || !aliases.isEmpty())) {
+                json.putObject(index.name()).set("aliases", aliases);
             }
         }
         if (alias != null && json.isEmpty()) {

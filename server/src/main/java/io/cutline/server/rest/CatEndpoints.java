@@ -13,6 +13,7 @@ import io.cutline.net.state.NodeInfo;
 import io.cutline.server.http.Reply;
 import io.cutline.server.http.Request;
 import io.cutline.server.http.Router;
+import io.cutline.server.search.IndexNames;
 import io.cutline.shard.join.JoinIndices;
 import io.cutline.shard.join.ProjectionState;
 import java.util.List;
@@ -103,7 +104,7 @@ public final class CatEndpoints {
     private Reply shards(Request request) {
         Health health = currentHealth();
         String only = request.segment("index");
-        if (only != null && health.state().index(only).isEmpty()) {
+        if (only != null && health.state().index(IndexNames.requireOne(only)).isEmpty()) {
             throw ErrorCode.INDEX_NOT_FOUND.error("no such index [", only, "]");
         }
         CatTable table = new CatTable("index", "shard", "prirep", "state", "docs", "node", "learner");

@@ -126,7 +126,7 @@ public final class CutEndpoints {
         String wanted = Objects.requireNonNullElse(request.segment("name"), "*");
         boolean withSeqNos = request.flag("explain_cut");
         CutList found = cuts.list(state -> state.namedCuts().stream()
-                        .filter(cut -> Glob.matches(wanted, cut.name()))
+                        .filter(cut -> Glob.selects(wanted, cut.name()))
                         .map(cut -> asSeenBy(request.caller(), cut))
                         .filter(cut -> !cut.indices().isEmpty())
                         .toList())

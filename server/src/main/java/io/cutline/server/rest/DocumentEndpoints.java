@@ -8,6 +8,7 @@ import com.google.common.base.Suppliers;
 import io.cutline.cluster.data.Documents;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.Glob;
 import io.cutline.core.access.Right;
 import io.cutline.core.cpu.Effort;
 import io.cutline.cut.CutService;
@@ -20,6 +21,7 @@ import io.cutline.server.http.Json;
 import io.cutline.server.http.Reply;
 import io.cutline.server.http.Request;
 import io.cutline.server.http.Router;
+import io.cutline.server.search.IndexNames;
 import io.cutline.server.search.SourceFilter;
 import io.cutline.server.search.Targets;
 import io.cutline.shard.DeletedId;
@@ -335,12 +337,12 @@ public final class DocumentEndpoints {
     /** As a search's names, but of the present and of any number of indices. An index's own name needs only the write lease. */
     private List<IndexInfo> named(Request request) {
         String given = Objects.requireNonNullElse(request.segment("index"), "_all");
-        List<String> names = List.of((given.equals("_all") ? "*" : given).split(",", -1));
+        List<String> names = IndexNames.split(given);
         boolean mustMatch = request.param("allow_no_indices").equals(Optional.of("false"));
         Supplier<ClusterState> present = Suppliers.memoize(() -> catalog.sync().join());
         Map<String, IndexInfo> indices = new LinkedHashMap<>();
         for (String name : names) {
-            boolean takesAway = name.startsWith("-") && !name.equals(names.getFirst());
+            boolean takesAway = Glob.takesAway(name, names);
             List<IndexInfo> found = takesAway || name.contains("*")
                     ? Targets.matching(name.substring(takesAway ? 1 : 0), present.get(), request.caller())
                     : named(request, name);

@@ -2,6 +2,7 @@ package io.cutline.server.rest;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutline.cluster.data.Documents;
+import io.cutline.cluster.meta.Command;
 import io.cutline.cluster.meta.IndexRules;
 import io.cutline.cluster.meta.KnownIndices;
 import io.cutline.core.CutlineException;
@@ -17,7 +18,10 @@ import io.cutline.server.http.Json;
 import io.cutline.server.http.Reply;
 import io.cutline.server.http.Request;
 import io.cutline.server.http.Router;
+import io.cutline.server.search.IndexNames;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
@@ -88,8 +92,9 @@ public final class IndexEndpoints {
     }
 
     private Reply describe(Request request, String... parts) {
-        IndexInfo index = named(request, Right.READ);
-        return Reply.of(200, Json.object().set(index.name(), description(index, parts)));
+        ObjectNode json = Json.object();
+        allNamed(request, Right.READ).forEach(index -> json.set(index.name(), description(index, parts)));
+        return Reply.of(200, json);
     }
 
     private Reply describeAll(Request request, String part) {
@@ -109,7 +114,7 @@ public final class IndexEndpoints {
     }
 
     private Reply delete(Request request) {
-        String name = request.segment("index");
+        String name = IndexNames.requireOne(request.segment("index"));
         if (RestoreKey.isIn(request)) {
             RestoreKey.requireFits(request, named(request, Right.ADMIN));
         }
@@ -138,11 +143,33 @@ public final class IndexEndpoints {
         return Reply.acknowledged();
     }
 
+    /** The indices of an alias are changed in turn, once the change is seen to fit them all. */
     private Reply putMapping(Request request) {
-        IndexInfo index = named(request, Right.ADMIN);
-        RestoreKey.requireFits(request, index);
-        admin.putMapping(index.name(), MappingJson.parse(request.json(), index.mapping()))
-                .join();
+        ObjectNode body = request.json();
+        Map<String, Mapping> additions = new LinkedHashMap<>();
+        for (IndexInfo index : allNamed(request, Right.ADMIN)) {
+            RestoreKey.requireFits(request, index);
+            additions.put(index.name(), MappingJson.parse(body.deepCopy(), index.mapping()));
+        }
+        if (additions.size() > 1) {
+            additions.forEach((index, added) -> new Command.PutMapping(index, added, 0).applyTo(catalog.state()));
+        }
+        boolean anyChanged = false;
+        for (var addition : additions.entrySet()) {
+            try {
+                admin.putMapping(addition.getKey(), addition.getValue()).join();
+            } catch (CompletionException e) {
+                // A 4xx would say that nothing was changed.
+                throw anyChanged
+                        ? ErrorCode.UNAVAILABLE.error(
+                                "only the indices before [",
+                                addition.getKey(),
+                                "] were changed: ",
+                                CutlineException.of(e).getMessage())
+                        : e;
+            }
+            anyChanged = true;
+        }
         return Reply.acknowledged();
     }
 
@@ -164,11 +191,24 @@ public final class IndexEndpoints {
         return Reply.acknowledged();
     }
 
-    /** The route has checked the right to the name in the path, which may be an alias. */
     private IndexInfo named(Request request, Right right) {
-        IndexInfo index = documents.describe(request.segment("index")).join();
-        request.caller().requireBehind(request.segment("index"), right, index.name());
-        return index;
+        List<IndexInfo> indices = allNamed(request, right);
+        if (indices.size() > 1) {
+            throw ErrorCode.BAD_REQUEST.error("alias [", request.segment("index"), "] has more than one index");
+        }
+        return indices.getFirst();
+    }
+
+    /** The route has checked the right to the name in the path, which may be an alias. */
+    private List<IndexInfo> allNamed(Request request, Right right) {
+        String name = IndexNames.requireOne(request.segment("index"));
+        List<IndexInfo> members = catalog.state().index(name).isPresent()
+                ? List.of()
+                : catalog.syncWhileLeased().join().named(name);
+        List<IndexInfo> indices =
+                members.size() > 1 ? members : List.of(documents.describe(name).join());
+        indices.forEach(index -> request.caller().requireBehind(name, right, index.name()));
+        return indices;
     }
 
     private Reply acceptDataLoss(Request request) {

@@ -114,7 +114,7 @@ public final class TemplateEndpoints {
     private Reply list(Request request, boolean legacy) {
         String wanted = Objects.requireNonNullElse(request.segment("name"), "*");
         List<IndexTemplate> found = catalog.sync().join().templates().stream()
-                .filter(template -> template.legacy() == legacy && Glob.matches(wanted, template.name()))
+                .filter(template -> template.legacy() == legacy && Glob.selects(wanted, template.name()))
                 .filter(template -> template.patterns().stream()
                         .allMatch(pattern -> request.caller().may(Right.READ, pattern)))
                 .sorted(Comparator.comparing(IndexTemplate::name))

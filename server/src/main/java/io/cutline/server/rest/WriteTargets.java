@@ -18,6 +18,7 @@ import io.cutline.shard.Write;
 import io.cutline.shard.document.NewFields;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -80,18 +81,22 @@ record WriteTargets(Catalog catalog, Documents documents, Admin admin) {
         };
     }
 
-    /** False if no template asks for the index. The failed look-up has brought this node's metadata up to date. */
+    /** False if nobody is creating the index, and no template asks for it. The failed look-up has brought this node's metadata up to date. */
     private boolean bringAbout(Request request, String name, ErrorCode failure, Predicate<String> mayCreate) {
         ClusterState state = catalog.state();
         List<IndexTemplate> templates = IndexTemplate.applying(state.templates(), name);
-        boolean begun = state.index(name).isPresent();
-        if (templates.isEmpty() || !(begun || failure == ErrorCode.INDEX_NOT_FOUND) || !mayCreate.test(name)) {
+        Optional<IndexInfo> begun = state.writeIndexOf(name);
+        if (begun.isPresent()) {
+            request.caller().requireBehind(name, Right.WRITE, begun.get().name());
+            if (!catalog.holdsLease()) {
+                return false;
+            }
+        } else if (failure == ErrorCode.INDEX_NOT_FOUND && !templates.isEmpty() && mayCreate.test(name)) {
+            create(request, name, templates);
+        } else {
             return false;
         }
-        if (!begun) {
-            create(request, name, templates);
-        }
-        admin.awaitOpen(name, OPEN_PATIENCE).join();
+        admin.awaitOpen(begun.map(IndexInfo::name).orElse(name), OPEN_PATIENCE).join();
         return true;
     }
 

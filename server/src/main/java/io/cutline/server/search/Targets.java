@@ -30,8 +30,6 @@ public final class Targets {
     /** Each is an arm of a union. */
     static final int MAX_INDICES = 256;
 
-    private static final int MAX_NAMES = 1024;
-
     private final List<String> names;
     private final boolean mayBeMissing;
     private final Caller caller;
@@ -52,10 +50,7 @@ public final class Targets {
     Targets(String names, boolean mayBeMissing, Caller caller, ClusterState state, String cutName) {
         this.cutName = cutName;
         namesOfThen = NamedCut.readyAs(cutName, state).map(cut -> new NamesOfThen(cut, state));
-        this.names = List.of((names.equals("_all") ? "*" : names).split(",", MAX_NAMES + 1));
-        if (this.names.size() > MAX_NAMES) {
-            throw ErrorCode.BAD_REQUEST.error("a search may list ", MAX_NAMES, " names");
-        }
+        this.names = IndexNames.split(names);
         this.mayBeMissing = mayBeMissing;
         this.caller = caller;
         indices = resolveIn(state);
@@ -82,7 +77,7 @@ public final class Targets {
         Optional<NamesOfThen> known = namesOfThen.filter(NamesOfThen::areAllKnown);
         Map<String, IndexInfo> found = new TreeMap<>();
         for (String name : names) {
-            if (takesAway(name)) {
+            if (Glob.takesAway(name, names)) {
                 namesOfThen.ifPresent(then -> then.requireKnown(name.substring(1)));
                 found.values().removeIf(index -> isCalled(name.substring(1), namesOf(index)));
             } else if (!name.contains("*")) {
@@ -206,19 +201,8 @@ public final class Targets {
         return was != is || (is && readsAliases);
     }
 
-    /** The last name that matches decides. */
     private boolean includes(List<String> called) {
-        for (String name : names.reversed()) {
-            String pattern = takesAway(name) ? name.substring(1) : name;
-            if (isCalled(pattern, called)) {
-                return !takesAway(name);
-            }
-        }
-        return false;
-    }
-
-    private boolean takesAway(String name) {
-        return name.startsWith("-") && !name.equals(names.getFirst());
+        return Glob.selects(names, called);
     }
 
     /** Whether the names and the fields that were used mean at the cut what they were taken for. The state must be from after the cut. */

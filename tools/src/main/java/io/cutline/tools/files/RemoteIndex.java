@@ -32,7 +32,11 @@ record RemoteIndex(RestClient rest, String name) {
         if (response.status() == NOT_FOUND) {
             return Optional.empty();
         }
-        JsonNode index = response.requireExactly().elements().next();
+        JsonNode indices = response.requireExactly();
+        if (indices.size() > 1) {
+            throw new IllegalArgumentException("alias [" + name + "] has more than one index");
+        }
+        JsonNode index = indices.elements().next();
         Map<String, String> types = new LinkedHashMap<>();
         fieldsOf(index.path("mappings")).forEach((field, definition) -> {
             types.put(field, definition.path("type").asText());

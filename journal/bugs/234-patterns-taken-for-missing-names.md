@@ -1,0 +1,14 @@
+# A pattern was taken for a name that nothing has
+
+Found by a model's independent test of the clients. The code is in fd08bf64 too.
+
+**How it showed.** `DELETE /logs-*?ignore_unavailable=true` was acknowledged, and deleted nothing. A client's `exists` was false for a pattern or a list, and a name in date math counted no documents (`repro/patterns_are_taken_for_missing_names.py`).
+
+**The cause.** Outside searches, the path's segment was looked up as one name.
+
+**The fix.** `IndexNames` reads that segment. Requests that take one index give a pattern or a list 400. Those that take lists give date math and other clusters' names 400. Listings of aliases take patterns.
+Deleting by a pattern would have been a new way to lose data, so it is refused.
+
+**The test.** `OpenSearchConventionsTest.aPatternOrAListIsNeverTaken…`.
+
+**The cost.** A job that sent such a deletion now fails, where it did nothing.
