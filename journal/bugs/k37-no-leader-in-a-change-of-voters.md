@@ -14,23 +14,15 @@ Found by the simulation of moves, and by a model's reading of the journal (K37).
 
 ## One of two voters restarts beside a dead newcomer
 
-**The cause.** The restarted voter may have added the newcomer, committed with it alone, and come back on an old disk. So it wanted the newcomer heard, even where the other voter knew better.
+**The cause.** The restarted voter may have added the newcomer, committed with it alone, and come back on an old disk. So it wants the newcomer heard.
 
-**The fix.** It asks the other voter, and does without the newcomer if that one *has missed no leader* and its log names just the two members. That means three things:
+**What was built, and taken out again.** The restarted voter asked the other, and did without the newcomer if that one had been trusted since it started, its log named just the two, and it had an entry from every candidate that it might have helped to elect. A leader can do without one of two voters only with its copy of the change, or its vote. The rule passed 5,000 seeds of each story of moves.
 
-- It has been trusted since it started, and nobody has taken its seat. So its log has all that it ever acknowledged.
-- It notes the term of every request for its vote, and of every claim by a log that does not name two voters, before it answers.
-- Its log ends in the last of those terms, or a later one.
+A model's review then found a silent loss. The other voter may have been paused or cut off, replaced under its name, and taken back when its replacement died. Nothing tells it so before the next append. Its replacement may have added the newcomer, so its word proves nothing. The simulation has no replaced nodes.
 
-**Why it is safe.** A leader can commit without one of the two only after it has logged the three as the only voters. It does so in two ways. One is after the joint entry is committed, which takes both old voters, so the running one has it. The other is as its first entry, when it is elected with the joint entry. That takes the running voter's vote or promise, and any entry of that term comes after the one that names three. Neither can begin again without the restarted voter, which has been running since it asked. The argument asks nothing of the leader, so it holds beside older builds.
+Holding the change back from the newcomer until both old voters have it fails for the same reason, and for two old disks.
 
-The restarted voter calls the other by name, and does not go by a flag in its claim, since a replaced node that wakes can send claims.
-
-**Rejected.** Holding the change back from the newcomer until both old voters have it would let the two go on even if both restart. But two old disks would then lose writes in silence, and they look just like two sound ones.
-
-**What failed.** The first version also left the newcomer out when the other voter, restarted since, asked for it. Ten of 600 seeds then held elections for ever.
-
-**What still waits.** If both restart, or the newcomer is a voter already, the group waits for it. That is the rule for any three voters of which one is dead and another has restarted ([promise 7](../doubtful-disk.md)).
+**Why the wait stays.** In that story, the two voters' disks and memories are just what they are when the newcomer never got a vote. Only the newcomer can tell the two apart. It is the rule for any three voters of which one is dead and another has restarted ([promise 7](../doubtful-disk.md)). The group mends itself when the newcomer is back.
 
 ## A voter dies during a removal
 
@@ -42,6 +34,6 @@ No protocol can do better. The change needs a majority of the old voters and one
 
 In all these waits health said "no leader", and named no command. Nor did it name a newcomer. It now names the nodes that are down and may be voters, and the override for when they are gone for good, for an index and for the metadata.
 
-**The tests.** `RecoverySimulationTest.soDoTheSameFaults…` was expected to fail. `GrowingPairStory` restarts voters on any disk at four stages, and loses a committed entry if votes are not noted (`CANDIDATES_NOT_NOTED`). `HalfChangedTest` has three cases on real Ratis, and `GivenUpNewcomerTest` and `DiagnosisTest` the rest. `FormerVoterTest.aVoterThatMissed…` had made up the newcomer's disk without the vote that its story needs, and now stages that too.
+**The tests.** `RecoverySimulationTest.soDoTheSameFaults…` was expected to fail, and `HalfChangedTest.aNewcomerWhoseLog…` fails on real Ratis without the timer. `GrowingPairStory` restarts one or both of two voters, on any disk, at four stages. `GivenUpNewcomerTest` and `DiagnosisTest` have what health says.
 
-**The cost.** One skippable field of wire level 8, so a pair waits as before until `finish-upgrade`. One more private method of Ratis is called.
+**The cost.** No format or message changed. One more private method of Ratis is called.

@@ -25,4 +25,4 @@ A third person then tried upkeep on real processes, with a node killed and resta
 Nothing waited. The wait showed only when the newcomer was killed and one of the two voters was restarted at once. That stopped the metadata as well, and the two overrides brought back all 3,000 documents.
 `GivenUpNewcomerTest` shows the wait and the override on real replicas, and fails if `ManagedReplica` leaves the given-up nodes out.
 
-**Since then.** The pair [no longer waits](k37-no-leader-in-a-change-of-voters.md) if the voter that kept running can rule a third out.
+**Since then.** [An attempt to end the wait](k37-no-leader-in-a-change-of-voters.md) proved unsafe. Health now names the newcomer.

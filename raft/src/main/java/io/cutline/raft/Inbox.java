@@ -107,9 +107,6 @@ final class Inbox {
             if (vote.getPreVote() && own.isStanding() && winsTie(own, vote)) {
                 throw ErrorCode.UNAVAILABLE.error("this replica is standing too, and goes first");
             }
-            if (!vote.getPreVote()) {
-                gate.noteCandidate(vote.getCandidateTerm());
-            }
             return own.vote(vote, hasHeardLeaderWithin(wiring.settings().electionTimeout()))
                     .toByteArray();
         });

@@ -24,8 +24,6 @@ enum Bug {
     JOINS_UNTRUSTED,
     /** A recovery election asks only the voters that the log names. */
     LOGGED_VOTERS_SUFFICE,
-    /** One of two voters rules out a third, though it has voted for the other and heard no more. */
-    CANDIDATES_NOT_NOTED,
     /** A learner is sent entries at once, and stands in for a voter in committing them. */
     LEARNER_COUNTED,
     /** A learner answers reads as soon as it has started, on whatever its disk holds. */

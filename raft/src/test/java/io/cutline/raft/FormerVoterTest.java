@@ -2,14 +2,12 @@ package io.cutline.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cutline.raft.recovery.Machine;
 import io.cutline.raft.recovery.Roll;
 import io.cutline.simulation.Seeds;
 import io.cutline.simulation.Simulation;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
@@ -82,8 +80,8 @@ class FormerVoterTest {
     }
 
     /**
-     * Of two voters, a was elected while adding c, committed with c alone, and lost its disk. Running all along, b gave its vote and
-     * heard no more, and c is slow to return. The move may have been recorded or given up, or have begun before a removal was recorded.
+     * Of two voters, a was elected while adding c, committed with c alone, and lost its disk. Running all along, b has heard nothing
+     * of that, and c is slow to return. The move may have been recorded or given up, or have begun before a removal was recorded.
      */
     @ParameterizedTest
     @MethodSource("rollsThatNameAThird")
@@ -98,7 +96,6 @@ class FormerVoterTest {
             }
             Disk newcomers = kept.duplicate();
             newcomers.log.add(new ModelCalls.Entry(newcomers.term, 0, NOW, List.of()));
-            getVote(sim, behind, newcomers);
 
             start(sim, "a", roll.members(), owner, new Disk());
             start(sim, "d", PAIR);
@@ -152,20 +149,6 @@ class FormerVoterTest {
         sim.network().slowDown("c", Duration.ofSeconds(2));
         BooleanSupplier led = () -> replicas.stream().anyMatch(ModelRaft::leads);
         assertThat(sim.runUntil(led, Duration.ofSeconds(20))).isTrue();
-    }
-
-    /** In the name of a, whose replica ends. */
-    private static void getVote(Simulation sim, ModelRaft voter, Disk candidates) {
-        var last = new Machine.Position(candidates.log.getLast().term(), candidates.log.size() - 1);
-        sim.network().heal();
-        var reply = sim.start("a")
-                .call(
-                        "b",
-                        ModelCalls.VOTE,
-                        new ModelCalls.Vote(voter.term() + 2, last, Optional.empty()),
-                        Duration.ofSeconds(1));
-        sim.runUntil(reply::isDone, Duration.ofSeconds(2));
-        assertThat(reply.join().agreed()).isTrue();
     }
 
     private static ModelRaft cutOffOneOfTwo(Simulation sim, Disk others) {

@@ -21,8 +21,8 @@ final class GrowingPairStory extends MovingStory {
 
     private final Stage stage;
 
-    GrowingPairStory(long seed, Bug bug) {
-        super(seed, bug, 2);
+    GrowingPairStory(long seed) {
+        super(seed, Bug.NONE, 2);
         stage = Stage.values()[(int) (seed % Stage.values().length)];
     }
 
@@ -43,9 +43,7 @@ final class GrowingPairStory extends MovingStory {
             restart(follower);
         }
         sim.network().heal();
-        int before = committed.size();
         sim.run(WHILE);
-        check(stage != Stage.PLANNED || committed.size() > before, "the two did not go on without the newcomer");
         recover();
         return violations.stream().findFirst();
     }

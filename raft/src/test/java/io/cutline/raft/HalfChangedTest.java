@@ -16,8 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Faults that strike while a replica's log ends in voters that are not the group's last word. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -135,38 +133,6 @@ class HalfChangedTest {
 
             group.start("c");
             group.assertWhole();
-        }
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"a", "b"})
-    void oneOfTwoVotersRestartsWhileTheirNewcomerIsDead(String restarted) throws IOException {
-        List<String> members = List.of("a", "b");
-        try (TestGroup group = new TestGroup(folder, "a", "b")) {
-            group.leader("a");
-            group.assertWhole();
-            group.stop(restarted);
-            group.open(restarted, members);
-            group.nodes().forEach(node -> node.replica.expectMembers(new Roll(members, THREE)));
-            group.assertWhole();
-        }
-    }
-
-    @Test
-    void aVoterThatHasHeardNoMoreOfACandidateMayHaveMissedALeader() throws IOException {
-        try (TestGroup group = new TestGroup(folder, "a", "b")) {
-            group.leader("b");
-            group.assertWhole();
-            RatisReplica voter = (RatisReplica) group.node("b").replica;
-            eventually().until(() -> voter.report().join().missedNoLeader());
-
-            group.failCalls("a", Calls.APPEND);
-            eventually().until(() -> {
-                voter.transferLeadership("a").exceptionally(_ -> null).join();
-                return ((RatisReplica) group.node("a").replica).last().term()
-                        > voter.last().term();
-            });
-            assertThat(voter.report().join().missedNoLeader()).isFalse();
         }
     }
 

@@ -136,8 +136,7 @@ final class ModelRaft implements LogView {
                         new RecoveryGate.LogPosition(last(), true, -1, false),
                         report.nonce(),
                         report.incumbents(),
-                        report.outOfReach(),
-                        report.missedNoLeader())
+                        report.outOfReach())
                 : report;
     }
 
@@ -228,9 +227,6 @@ final class ModelRaft implements LogView {
     }
 
     private Reply onVote(String candidate, Vote vote) {
-        if (bug != Bug.CANDIDATES_NOT_NOTED) {
-            gate.noteCandidate(vote.term());
-        }
         boolean overlooked = (leader.isEmpty() && !configuration().isEligible(node.self()))
                 || !configuration().current().contains(candidate);
         boolean votesPlainly = bug != Bug.VOTES_BY_CONFIGURATION

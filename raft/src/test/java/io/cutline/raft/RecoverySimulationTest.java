@@ -58,16 +58,9 @@ class RecoverySimulationTest {
     }
 
     @Test
-    void twoVotersWaitForADeadNewcomerOnlyIfItMayBeAVoter() {
+    void twoVotersThatRestartBesideADeadNewcomerLoseNothingAndGoOnOnceItIsBack() {
         Seeds.run(
-                200,
-                1000,
-                seed -> assertThat(new GrowingPairStory(seed, Bug.NONE).run()).isEmpty());
-    }
-
-    @Test
-    void aPairThatWaitsTooLittleIsCaught() {
-        assertCaught(Bug.CANDIDATES_NOT_NOTED, GrowingPairStory::new, violation -> violation.contains("replaced"));
+                200, 1000, seed -> assertThat(new GrowingPairStory(seed).run()).isEmpty());
     }
 
     @Test

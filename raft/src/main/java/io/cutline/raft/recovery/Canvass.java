@@ -34,7 +34,7 @@ public record Canvass(
     private static final Rpc<PromiseOf, RecoveryElection.Answer> PROMISE_OF =
             Rpc.of("raft.promiseOf", Rpc.Lane.CONTROL, PromiseOf.class, RecoveryElection.Answer.class);
 
-    static final Duration TIMEOUT = Duration.ofSeconds(1);
+    private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
     /** A promise is synced, by all of a node's groups at once after a power cut, and a retry has to sync again. */
     static final Duration FIRST_PROMISE_TIMEOUT = Duration.ofSeconds(5);

@@ -30,8 +30,6 @@ import java.util.function.Function;
  * <p>The claimant's owner may be out of date too. So a newcomer or learner, whose short log says nothing of what it once held as a
  * voter, promises only to a claimant that has heard from each member that its own owner names. Once it has been filled, its log
  * says as much as any voter's, and it is enough to have heard from those that the group is moving to.
- *
- * <p>One of two voters may have forgotten that it added a third. So it wants any newcomer heard, unless the other rules that out.
  */
 public final class RecoveryElection {
     /**
@@ -90,9 +88,6 @@ public final class RecoveryElection {
 
     private volatile boolean knowsVoters;
 
-    /** Two members that had no third voter at some time after this replica started. They can get none without its knowledge. */
-    private volatile Set<String> surePair = Set.of();
-
     /** For one round only, since a member that is gone for good must not hold up a group whose voters were forced. */
     private final AtomicBoolean membersWanted = new AtomicBoolean();
 
@@ -141,33 +136,9 @@ public final class RecoveryElection {
 
     /** Called in turn with the replica's other messages. */
     public Answer answer(Claim claim) {
-        if (!claim.ofTwoVoters()) {
-            gate.noteCandidate(claim.term());
-        }
-        return knowsVoters
-                        || rollToHear()
-                                .filter(told -> hasHeardEnough(claim, told))
-                                .isPresent()
+        return knowsVoters || roll.filter(told -> hasHeardEnough(claim, told)).isPresent()
                 ? new Answer(gate.promise(claim.term(), claim.last()), false)
                 : new Answer(Optional.empty(), true);
-    }
-
-    private Optional<Roll> rollToHear() {
-        return roll.map(
-                told -> Set.copyOf(told.members()).equals(surePair) ? new Roll(told.members(), told.members()) : told);
-    }
-
-    /** It is called by name, since a claim may come from a node that was replaced and has woken. */
-    private void askPartner(Roll told) {
-        Set<String> pair = Set.copyOf(told.members());
-        told.partnerInGrowth(transport.self())
-                .ifPresent(partner -> transport
-                        .call(partner, REPORT, group, Canvass.TIMEOUT)
-                        .thenAccept(report -> {
-                            if (report.rulesOutAThirdBeside(pair)) {
-                                surePair = pair;
-                            }
-                        }));
     }
 
     private boolean hasHeardEnough(Claim claim, Roll told) {
@@ -186,9 +157,6 @@ public final class RecoveryElection {
         }
         if (gate.isTrusted()) {
             trustVoters();
-        }
-        if (!knowsVoters && log.leader().isEmpty()) {
-            rollToHear().ifPresent(this::askPartner);
         }
         Voters voters = log.voters();
         boolean needed = roll.isPresent() && log.leader().isEmpty() && voters.mayStand(transport.self());
@@ -210,10 +178,8 @@ public final class RecoveryElection {
 
     private CompletableFuture<Boolean> call(Voters voters) {
         Set<String> asked = new LinkedHashSet<>(voters.all());
-        boolean wanted = membersWanted.getAndSet(false);
-        if (wanted || !knowsVoters) {
-            Roll told = (wanted ? roll : rollToHear()).orElseThrow();
-            asked.addAll(told.witnesses(voters.all().size() == 2));
+        if (membersWanted.getAndSet(false) || !knowsVoters) {
+            asked.addAll(roll.orElseThrow().witnesses(voters.all().size() == 2));
         }
         return Canvass.of(transport, group, List.copyOf(asked), rounds++, lateReports)
                 .whenComplete((canvass, failure) -> outOfReach = failure == null ? canvass.outOfReach() : List.of())

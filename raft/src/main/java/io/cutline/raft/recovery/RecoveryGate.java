@@ -1,11 +1,9 @@
 package io.cutline.raft.recovery;
 
 import io.cutline.core.wire.Added;
-import io.cutline.core.wire.Since;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.LongSupplier;
 
 /**
@@ -50,7 +48,6 @@ public final class RecoveryGate {
      * A replica's answer to a recovery election.
      *
      * @param outOfReach nodes that are running, but that it has lately been unable to call in time
-     * @param missedNoLeader it has forgotten nothing, and has an entry from any leader that it may have helped to elect, or a later one
      */
     public record Report(
             long term,
@@ -60,21 +57,9 @@ public final class RecoveryGate {
             LogPosition logPosition,
             @Added(tag = 0) long nonce,
             @Added(tag = 1) Optional<Incumbents> incumbents,
-            @Added(tag = 2, skippable = true) List<String> outOfReach,
-            @Since(8) @Added(tag = 3, skippable = true) boolean missedNoLeader) {
+            @Added(tag = 2, skippable = true) List<String> outOfReach) {
         Report unableToCall(List<String> nodes) {
-            return new Report(term, trusted, leading, voters, logPosition, nonce, incumbents, nodes, missedNoLeader);
-        }
-
-        /**
-         * Whether these two, of which the sender is one, are sure to have no third voter. The other can do without the sender only after
-         * logging all three as the voters. That takes the sender's copy of the change, or else its help in an election, and is then
-         * the winner's first entry.
-         */
-        boolean rulesOutAThirdBeside(Set<String> pair) {
-            return missedNoLeader
-                    && voters.previous().isEmpty()
-                    && Set.copyOf(voters.current()).equals(pair);
+            return new Report(term, trusted, leading, voters, logPosition, nonce, incumbents, nodes);
         }
 
         /** Whether the node that sent this hears no other voter in time, or not even its own replica. It would not lead for long. */
@@ -117,11 +102,6 @@ public final class RecoveryGate {
     private volatile long nonce;
     private volatile Incumbents incumbents;
 
-    /** Whether it has been trusted since it started or lost its seat. A promise makes it forget nothing. */
-    private boolean remembersAll;
-
-    private long lastCandidateTerm;
-
     /** @param preferred whether this replica should win a recovery election among equal logs */
     public RecoveryGate(String self, boolean preferred, LogView log, LongSupplier nonces) {
         this.self = self;
@@ -140,8 +120,7 @@ public final class RecoveryGate {
     /** Starts afresh. A lone voter has nobody to ask, and nobody to contradict. */
     public synchronized void reset() {
         doubt();
-        remembersAll = isLoneVoter();
-        if (remembersAll) {
+        if (isLoneVoter()) {
             standing = new Trusted();
         }
     }
@@ -196,7 +175,6 @@ public final class RecoveryGate {
             return false;
         }
         standing = new Trusted();
-        remembersAll = true;
         return true;
     }
 
@@ -206,7 +184,6 @@ public final class RecoveryGate {
         if (pass.nonce() == nonce && told.displace(self, nonce) && term >= log.term()) {
             // Another node has had this one's name meanwhile, and what that acknowledged is as good as forgotten.
             doubt();
-            remembersAll = false;
         }
         boolean recovering = standing instanceof Recovering;
         if (pass.nonce() != nonce || (recovering && pass.index().isEmpty())) {
@@ -251,11 +228,6 @@ public final class RecoveryGate {
         return new Candidacy.Wait();
     }
 
-    /** Called before this replica can back a candidate that may know of other voters than it does. */
-    public synchronized void noteCandidate(long term) {
-        lastCandidateTerm = Math.max(lastCandidateTerm, term);
-    }
-
     public synchronized Report report() {
         LogPosition logPosition =
                 new LogPosition(log.last(), log.voters().isEligible(self), log.appliedIndex(), preferred);
@@ -267,8 +239,7 @@ public final class RecoveryGate {
                 logPosition,
                 nonce,
                 Optional.of(incumbents),
-                List.of(),
-                remembersAll && logPosition.last().term() >= lastCandidateTerm);
+                List.of());
     }
 
     private boolean isLeading() {

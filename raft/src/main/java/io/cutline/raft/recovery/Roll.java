@@ -1,7 +1,6 @@
 package io.cutline.raft.recovery;
 
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -13,13 +12,6 @@ import java.util.stream.Stream;
 public record Roll(List<String> members, List<String> target, List<String> abandoned) {
     public Roll(List<String> members, List<String> target) {
         this(members, target, List.of());
-    }
-
-    /** The other member, if this node is one of two that may have been given a third. */
-    Optional<String> partnerInGrowth(String node) {
-        return members.size() == 2 && members.contains(node) && !members.containsAll(witnesses(true))
-                ? members.stream().filter(member -> !member.equals(node)).findAny()
-                : Optional.empty();
     }
 
     /**
