@@ -3,6 +3,7 @@ package io.cutline.acceptance.clients;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.ObjectArrays;
 import com.sun.net.httpserver.HttpServer;
 import io.cutline.harness.local.LocalCluster;
 import io.cutline.tools.client.Json;
@@ -23,6 +24,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -252,6 +254,51 @@ class ImportTest {
         assertThat(run.require()).contains("19 documents copied, 2 already there or deleted");
     }
 
+    @Test
+    void whatTheCopyLacksIsNamedBesideWriters() throws IOException {
+        fill("lacking", 5);
+        Program.run(Map.of(), command("lacking", "--prepare")).require();
+        AtomicInteger written = new AtomicInteger();
+
+        // It asks for the last sequence number before it copies, and again before it counts.
+        Program run = importThrough("lacking", body -> {
+            if (body.contains("desc") && written.incrementAndGet() <= 2) {
+                source.put("/lacking/_doc/late" + written, "{}").require();
+            }
+        });
+
+        assertThat(run.exitCode()).as(run.output()).isEqualTo(1);
+        assertThat(run.output()).contains("late2 is missing in the copy").doesNotContain("late1");
+    }
+
+    @Test
+    void itsOwnOutdatedDocumentIsNotKeptForItsHigherVersion() throws IOException {
+        source.put("/reborn/_doc/1?version_type=external&version=100", "{\"v\": 1}")
+                .require();
+        source.put("/reborn/_settings", "{\"index.gc_deletes\": \"-1\"}").require();
+        Program.run(Map.of(), command("reborn", "--prepare")).require();
+        AtomicBoolean isFirstPage = new AtomicBoolean(true);
+        AtomicInteger version = new AtomicInteger();
+
+        Program run = importThrough(
+                "reborn",
+                body -> {
+                    if (body.contains("range") && copy.get("/reborn/_doc/1").ok() && isFirstPage.getAndSet(false)) {
+                        source.delete("/reborn/_doc/1").require();
+                        source.put("/reborn/_doc/1?version_type=external&version=5", "{\"v\": 2}")
+                                .require();
+                    } else if (body.contains("desc") && version.incrementAndGet() <= 2) {
+                        String path = "/reborn/_doc/busy?version_type=external&version=" + version;
+                        List.of(source, copy)
+                                .forEach(side -> side.put(path, "{}").require());
+                    }
+                },
+                "--external-versions");
+
+        assertThat(run.exitCode()).as(run.output()).isEqualTo(1);
+        assertThat(run.output()).contains("differs: 1 has other values").doesNotContain("kept:");
+    }
+
     private void deleteByQuery(String index, String... ids) {
         copy.post("/" + index + "/_delete_by_query", Json.write(Map.of("query", Map.of("ids", Map.of("values", ids)))))
                 .require();
@@ -287,7 +334,7 @@ class ImportTest {
     }
 
     /** @param beforeAnswer is given the body of each request that the source has answered, before the import hears of that */
-    private Program importThrough(String index, Consumer<String> beforeAnswer) throws IOException {
+    private Program importThrough(String index, Consumer<String> beforeAnswer, String... options) throws IOException {
         HttpServer proxy = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         proxy.createContext("/", exchange -> {
             try (exchange) {
@@ -301,7 +348,7 @@ class ImportTest {
         });
         proxy.start();
         try {
-            String[] command = command(index, "--parallel=1");
+            String[] command = command(index, ObjectArrays.concat("--parallel=1", options));
             command[2] = "http://127.0.0.1:" + proxy.getAddress().getPort();
             return Program.run(Map.of(), command);
         } finally {

@@ -3,6 +3,7 @@ package io.cutline.tools.files;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cutline.tools.client.Json;
 import io.cutline.tools.client.RestClient;
+import io.cutline.tools.files.ImportProgress.Range;
 import io.cutline.tools.util.Threads;
 import java.net.HttpURLConnection;
 import java.time.Duration;
@@ -16,7 +17,10 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -37,9 +41,17 @@ final class ImportCheck {
     private final int pageSize;
     private final int parallel;
     private final boolean versionsCompare;
+    private final Predicate<Range> predatesImport;
 
     /** The versions of the tombstones that this has left since the check began, by id. */
     private final Map<String, Long> takenBack = new ConcurrentHashMap<>();
+
+    /** When the source last wrote or deleted a document. */
+    private enum Origin {
+        OLDER_THAN_IMPORT,
+        /** It may have been made anew, at a version below that of the copy's outdated one. */
+        WRITTEN_SINCE
+    }
 
     /** What both sides have under one id. A version is -1 where nothing is known of it, and a tombstone has one. */
     private record Difference(
@@ -49,7 +61,9 @@ final class ImportCheck {
             return id
                     + (versionThere < 0
                             ? " is only in the copy"
-                            : isHere ? " has other values in the copy" : " is deleted in the copy");
+                            : isHere
+                                    ? " has other values in the copy"
+                                    : versionHere < 0 ? " is missing in the copy" : " is deleted in the copy");
         }
     }
 
@@ -59,7 +73,9 @@ final class ImportCheck {
             ImportRound round,
             int pageSize,
             int parallel,
-            boolean versionsCompare) {
+            boolean versionsCompare,
+            Predicate<Range> predatesImport) {
+        this.predatesImport = predatesImport;
         this.round = round;
         this.source = source;
         this.copy = copy;
@@ -99,9 +115,39 @@ final class ImportCheck {
             }
         }
         moved.forEach(sent -> unsure.add(sent.id()));
-        return nameLasting(Stream.concat(unsure.stream(), pages.stream().flatMap(page -> page.doubted().stream()))
-                .distinct()
-                .toList());
+        Map<String, Origin> suspects = new HashMap<>();
+        pages.forEach(page -> page.doubted().forEach(id -> suspects.put(id, originOf(page.range()))));
+        unsure.forEach(id -> suspects.put(id, Origin.WRITTEN_SINCE));
+        return nameLasting(suspects);
+    }
+
+    private Origin originOf(Range page) {
+        return predatesImport.test(page) ? Origin.OLDER_THAN_IMPORT : Origin.WRITTEN_SINCE;
+    }
+
+    /**
+     * Names the source's documents that the copy lacks, or has otherwise, and gives their number.
+     *
+     * @param pages gives each page of the source to its argument, from any thread
+     */
+    long nameUnmatched(Consumer<Consumer<OpenSearchIndex.Page>> pages) {
+        AtomicLong count = new AtomicLong();
+        Map<String, Origin> suspects = new HashMap<>();
+        pages.accept(page -> {
+            Map<String, JsonNode> here =
+                    lookUp(page.documents().stream().map(Row.Document::id).toList());
+            List<Row.Document> unmatched = page.documents().stream()
+                    .filter(document -> !isSame(document, here.get(document.id())))
+                    .toList();
+            synchronized (suspects) {
+                unmatched.forEach(document -> suspects.put(document.id(), originOf(page.range())));
+                if (suspects.size() >= IDS_IN_A_QUERY) {
+                    count.addAndGet(nameLasting(suspects));
+                    suspects.clear();
+                }
+            }
+        });
+        return count.get() + nameLasting(suspects);
     }
 
     private List<SentPages.Sent> movedOrDeleted(SentPages.Page page) {
@@ -213,7 +259,7 @@ final class ImportCheck {
     /** Names the documents that only the copy has, and gives their number. */
     long nameStrays(int shards) {
         long count = 0;
-        List<String> suspects = new ArrayList<>();
+        Map<String, Origin> suspects = new HashMap<>();
         for (int shard = 0; shard < shards; shard++) {
             JsonNode rows;
             long after = -1;
@@ -222,7 +268,8 @@ final class ImportCheck {
                 source.refresh();
                 batches(rows.valueStream().map(row -> row.get(0).asText()).toList())
                         .gather(Gatherers.mapConcurrent(parallel, this::missingThere))
-                        .forEach(suspects::addAll);
+                        .flatMap(List::stream)
+                        .forEach(id -> suspects.put(id, Origin.WRITTEN_SINCE));
                 if (suspects.size() >= IDS_IN_A_QUERY) {
                     count += nameLasting(suspects);
                     suspects.clear();
@@ -249,9 +296,9 @@ final class ImportCheck {
     }
 
     /** A write that is under way is on one side only. So a document counts only if it differs again later, and no write has reached the copy. */
-    private long nameLasting(List<String> ids) {
+    private long nameLasting(Map<String, Origin> suspects) {
         long count = 0;
-        Map<String, Difference> before = differences(ids);
+        Map<String, Difference> before = differences(suspects.keySet());
         for (int look = 1; !before.isEmpty(); look++) {
             List<Long> position = source.position();
             LockSupport.parkNanos(WRITES_UNDER_WAY.toNanos());
@@ -262,7 +309,7 @@ final class ImportCheck {
                 if (now.seqNoHere() != then.seqNoHere()) {
                     continue;
                 }
-                if (!atRest && mayBeNewerHere(now)) {
+                if (!atRest && suspects.get(now.id()) == Origin.OLDER_THAN_IMPORT && mayBeNewerHere(now)) {
                     System.err.println("kept: " + now + ", by a write that may have yet to reach OpenSearch");
                 } else if (look < LOOKS && !(atRest && now.equals(then))) {
                     open.put(now.id(), now);
@@ -278,10 +325,7 @@ final class ImportCheck {
 
     /** A writer may have come here first. Without external versions, the copy counts a document's versions from 1. */
     private boolean mayBeNewerHere(Difference difference) {
-        boolean isOwnTombstone =
-                !difference.isHere() && Long.valueOf(difference.versionHere()).equals(takenBack.get(difference.id()));
-        return !isOwnTombstone
-                && difference.versionThere() >= 0
+        return difference.versionThere() >= 0
                 && difference.versionHere() >= difference.versionThere() + (versionsCompare ? 1 : 0);
     }
 

@@ -21,7 +21,9 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Visibility;
@@ -137,8 +139,14 @@ public final class ImportCommand implements Callable<Integer> {
         var unchecked = new SentPages(file.resolveSibling(file.getFileName() + ".sent"));
         ImportProgress progress = begin(file, description, unchecked);
         try (Router router = new Router(copy.nodes())) {
-            var check =
-                    new ImportCheck(source, () -> copy.upFirst(router), round, pageSize, parallel, externalVersions);
+            var check = new ImportCheck(
+                    source,
+                    () -> copy.upFirst(router),
+                    round,
+                    pageSize,
+                    parallel,
+                    externalVersions,
+                    page -> page.through() <= progress.state().lastAtStart(page.shard()));
             copyAll(
                     progress,
                     unchecked,
@@ -184,16 +192,34 @@ public final class ImportCommand implements Callable<Integer> {
             strays = check.nameStrays(
                     description.settings().path("number_of_shards").asInt());
         }
+        boolean isWrittenTo = !source.position().equals(before);
         if (here != there) {
             LockSupport.parkNanos(ImportCheck.WRITES_UNDER_WAY.toNanos());
             here = copy.upFirst(router).throughAny(RemoteIndex::count);
+            isWrittenTo |= !source.position().equals(before);
         }
         System.out.printf("OpenSearch has %,d documents, and %s has %,d%n", there, copy.name(), here);
-        if (here != there && !source.position().equals(before)) {
-            System.out.println("They are being written to. Compare them again while the writers pause.");
-            return strays == 0;
+        if (isWrittenTo) {
+            System.out.println("They are being written to, so each document is compared.");
+            long unmatched = check.nameUnmatched(each -> readAll(ranges(state::lastAtStart), each));
+            return strays == 0 && unmatched <= state.rejected();
         }
         return strays == 0 && here <= there && here + state.rejected() >= there;
+    }
+
+    private void readAll(List<Range> ranges, Consumer<OpenSearchIndex.Page> each) {
+        for (Queue<Integer> waiting : closedThenOpen(ranges)) {
+            source.refresh();
+            read(ranges, waiting, () -> 0, (page, _, _) -> {
+                each.accept(page);
+                return true;
+            });
+        }
+    }
+
+    private List<Queue<Integer>> closedThenOpen(List<Range> ranges) {
+        int firstOpen = ranges.size() - source.shards();
+        return List.of(positions(0, firstOpen), positions(firstOpen, ranges.size()));
     }
 
     private void create() {
@@ -205,7 +231,7 @@ public final class ImportCommand implements Callable<Integer> {
         long total = source.count();
         var bar = new ProgressBar(total);
         AtomicLong read = new AtomicLong();
-        List<Range> ranges = ranges();
+        List<Range> ranges = ranges(source::lastSeqNo);
         read(ranges, positions(0, ranges.size() - source.shards()), () -> 0, (page, _, _) -> {
             page.documents().forEach(document -> mapping.observe(document.source()));
             bar.show(Math.min(total, read.addAndGet(page.documents().size())));
@@ -242,16 +268,17 @@ public final class ImportCommand implements Callable<Integer> {
         if (found.isEmpty()) {
             unchecked.clear();
         }
-        return new ImportProgress(file, found.orElseGet(() -> new ImportProgress.State(between, ranges(), 0, 0, 0)));
+        return new ImportProgress(
+                file, found.orElseGet(() -> new ImportProgress.State(between, ranges(source::lastSeqNo), 0, 0, 0)));
     }
 
     /** Enough ranges to keep all threads busy. Last comes one for each shard, of whatever is written from now on. */
-    private List<Range> ranges() {
+    private List<Range> ranges(IntToLongFunction lastSeqNo) {
         int pieces = Math.ceilDiv(2 * parallel, source.shards());
         List<Range> ranges = new ArrayList<>();
         List<Range> later = new ArrayList<>();
         for (int shard = 0; shard < source.shards(); shard++) {
-            long numbers = source.lastSeqNo(shard) + 1;
+            long numbers = lastSeqNo.applyAsLong(shard) + 1;
             for (int piece = 0; piece < pieces; piece++) {
                 ranges.add(new Range(shard, numbers * piece / pieces - 1, numbers * (piece + 1) / pieces - 1));
             }
@@ -272,9 +299,7 @@ public final class ImportCommand implements Callable<Integer> {
             bar.show(Math.min(total, progress.state().read()));
             return unchecked.bytes() < MOST_UNCHECKED_BYTES;
         };
-        int count = progress.state().ranges().size();
-        int firstOpen = count - source.shards();
-        for (Queue<Integer> waiting : List.of(positions(0, firstOpen), positions(firstOpen, count))) {
+        for (Queue<Integer> waiting : closedThenOpen(progress.state().ranges())) {
             while (!waiting.isEmpty()) {
                 // A document that changed before its range was read has moved to the end of its shard.
                 source.refresh();

@@ -19,7 +19,16 @@ final class ImportProgress {
     record Range(int shard, long after, long through) {}
 
     /** @param between names the two indices by their uuids, and how documents are written */
-    record State(String between, List<Range> ranges, long read, long rejected, long differing) {}
+    record State(String between, List<Range> ranges, long read, long rejected, long differing) {
+        /** The shard's last sequence number when the import began. */
+        long lastAtStart(int shard) {
+            return ranges.stream()
+                    .filter(range -> range.shard() == shard && range.through() != Long.MAX_VALUE)
+                    .mapToLong(Range::through)
+                    .max()
+                    .orElse(-1);
+        }
+    }
 
     private final Path file;
     private State state;
