@@ -2,6 +2,7 @@ package io.cutline.acceptance.clients;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.cutline.tools.client.Login;
 import java.io.IOException;
@@ -13,6 +14,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -88,6 +90,31 @@ class DiscretionTest {
 
             assertThatThrownBy(() -> statement.execute("FETCH 1 FROM c")).hasMessageContaining("lacks the read right");
         }
+    }
+
+    @Test
+    void aDeletionThroughAnAliasEndsWithTheRightToThat() {
+        Login sweeper = cluster.user("sweeper", "'swept': 'write', 'swept_alias': 'write'");
+        cluster.send(cluster.admin, "PUT /swept", "{'aliases': {'swept_alias': {}}}")
+                .require();
+        cluster.send(cluster.admin, "POST /swept/_bulk?refresh=true", "{'index': {}}\n{}\n".repeat(100))
+                .require();
+        var deletion = CompletableFuture.supplyAsync(
+                () -> cluster.send(
+                        sweeper,
+                        "POST /swept_alias/_delete_by_query?scroll_size=1&requests_per_second=4",
+                        "{'query': {'match_all': {}}}"),
+                Thread::startVirtualThread);
+        await().until(() -> cluster.send(cluster.admin, "GET /swept/_count", "")
+                        .require()
+                        .path("count")
+                        .asInt()
+                < 100);
+
+        sql(cluster.admin, "REVOKE WRITE ON swept_alias FROM sweeper");
+
+        assertThat(deletion.join().body()).contains("stopped after", "lacks the write right on [swept_alias]");
+        cluster.send(cluster.admin, "DELETE /swept", "").require();
     }
 
     @Test

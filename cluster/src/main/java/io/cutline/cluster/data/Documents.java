@@ -127,7 +127,8 @@ public final class Documents {
         boolean isAlias = known.index(name).isEmpty() && !known.named(name).isEmpty();
         return (isAlias ? catalog.surelyLeased() : CompletableFuture.completedFuture(known))
                 .thenCompose(state -> state.resolve(name, forWrites)
-                        .filter(IndexInfo::open)
+                        // The writes that fill an index from a backup need no word from the leader.
+                        .filter(index -> index.open() && (forWrites || index.isWhole()))
                         .map(CompletableFuture::completedFuture)
                         .orElseGet(() -> catalog.sync().thenApply(newest -> requireOpen(newest, name, forWrites))));
     }

@@ -86,6 +86,11 @@ public record IndexInfo(
                 : Optional.empty();
     }
 
+    /** False until a restore, of a snapshot or of a backup, has ended. */
+    public boolean isWhole() {
+        return restoring.isEmpty() && describeUnfinished().isEmpty();
+    }
+
     public void requireWhole() {
         if (restoring.isPresent()) {
             throw notOpen();

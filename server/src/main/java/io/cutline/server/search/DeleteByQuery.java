@@ -160,7 +160,7 @@ final class DeleteByQuery {
     /** Throws, with nothing sent, unless the index is as it was read. After an accepted loss, a number may be another write's. */
     private List<WriteResult> write(List<Write> deletes) {
         caller.catchUp().get().join();
-        caller.require(Right.WRITE, index.name());
+        targets.require(Right.WRITE);
         IndexInfo now = documents.resolve(index.name()).join();
         if (!now.uuid().equals(index.uuid()) || now.epoch() != index.epoch()) {
             throw ErrorCode.CUT_UNAVAILABLE.error(

@@ -1,9 +1,12 @@
 package io.cutline.sql.session;
 
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Maps;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.access.Limit;
 import io.cutline.core.access.Right;
+import io.cutline.core.access.Rights;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.data.ObjectVector;
@@ -102,7 +105,7 @@ final class Queries implements QueryResult.Owner {
         Map<String, IndexInfo> indices = new LinkedHashMap<>();
         long leastVersion = 0;
         for (PreparedQuery query : all) {
-            Optional<List<IndexInfo>> own = indicesOf(query);
+            Optional<List<IndexInfo>> own = confirmedIndicesOf(query, watch);
             if (own.isEmpty()) {
                 return false;
             }
@@ -125,6 +128,7 @@ final class Queries implements QueryResult.Owner {
 
     /** The result takes over the watch. If this fails, closing that is up to the caller. */
     Result start(PreparedQuery query, List<Object> values, CancellationToken watch) {
+        Rights needed = query.planned().compiled().readsCatalog() ? rightsToTheCatalog() : Rights.NONE;
         query.refresh(transaction.number(), settings.zone(), watch);
         Runnable release = charge(query.extraBytes());
         watch.onClose(_ -> release.run());
@@ -148,9 +152,18 @@ final class Queries implements QueryResult.Owner {
                 compiled.columns(),
                 new Effects(compiled.effects(), host, settings, transaction, watch),
                 watch,
+                needed,
                 this);
         open.add(result);
         return compiled.mode() == Statement.Mode.RUN ? result : analyzed(result);
+    }
+
+    /** Those of the caller's rights that decide which of the catalog's rows a plan holds. */
+    private Rights rightsToTheCatalog() {
+        return host.caller().isClusterAdmin()
+                ? Rights.ALL
+                : new Rights(Maps.transformValues(
+                        host.caller().rights().get().byPattern(), right -> Comparators.min(right, Right.READ)));
     }
 
     /** The transaction cannot trade this cut, or the aliases and views that it holds with it, for newer ones. So the clock is checked first. */
@@ -249,7 +262,7 @@ final class Queries implements QueryResult.Owner {
      */
     private Snapshot snapshot(PreparedQuery query, CancellationToken watch) {
         while (true) {
-            Optional<List<IndexInfo>> indices = indicesOf(query);
+            Optional<List<IndexInfo>> indices = confirmedIndicesOf(query, watch);
             try {
                 if (indices.isPresent()) {
                     if (indices.get().isEmpty() && query.planned().compiled().needsLease()) {
@@ -305,6 +318,14 @@ final class Queries implements QueryResult.Owner {
         return query.planned().compiled().indicesIn(state, Mapping::startsWith);
     }
 
+    /** The end of a restore waits for no lease, so a node asks before it refuses an index as unfinished. */
+    private Optional<List<IndexInfo>> confirmedIndicesOf(PreparedQuery query, CancellationToken watch) {
+        Optional<List<IndexInfo>> known = indicesOf(query);
+        return known.isEmpty() || known.get().stream().allMatch(IndexInfo::isWhole)
+                ? known
+                : query.indicesIn(watch.await(host.catalog().syncWhileLeased().copy()));
+    }
+
     private Optional<List<IndexInfo>> indicesOf(PreparedQuery query) {
         return query.indicesIn(host.catalog().state());
     }
@@ -344,12 +365,13 @@ final class Queries implements QueryResult.Owner {
     }
 
     @Override
-    public void reading(Snapshot snapshot, CancellationToken watch, boolean isNewFetch) {
+    public void reading(Snapshot snapshot, Rights needed, CancellationToken watch, boolean isNewFetch) {
         transaction.requireNotFailed();
         active = watch;
         if (isNewFetch || !host.catalog().holdsLease()) {
             watch.await(host.caller().catchUp().get());
         }
+        needed.byPattern().forEach((pattern, right) -> host.caller().require(right, pattern));
         snapshot.report()
                 .ifPresent(cut -> cut.indices().forEach(index -> host.caller().require(Right.READ, index.name())));
     }

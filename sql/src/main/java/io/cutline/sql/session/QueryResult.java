@@ -2,6 +2,7 @@ package io.cutline.sql.session;
 
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.access.Rights;
 import io.cutline.core.data.Batch;
 import io.cutline.core.data.Column;
 import io.cutline.exec.Execution;
@@ -17,8 +18,8 @@ import java.util.function.UnaryOperator;
 final class QueryResult implements Result {
     /** The session, which must know which of its results is being read, and how each ends. */
     interface Owner {
-        /** Throws if the session may no longer have rows of that snapshot. */
-        void reading(Snapshot snapshot, CancellationToken watch, boolean isNewFetch);
+        /** Throws if the session may no longer have rows of that snapshot, or lacks one of those rights. */
+        void reading(Snapshot snapshot, Rights needed, CancellationToken watch, boolean isNewFetch);
 
         void resumed(CancellationToken watch);
 
@@ -69,6 +70,7 @@ final class QueryResult implements Result {
     private final UnaryOperator<Batch> effects;
     private final CancellationToken watch;
     private final Owner owner;
+    private final Rights needed;
     private final ClockCheck clock;
     private Run run;
     private final Rerun rerun;
@@ -91,7 +93,9 @@ final class QueryResult implements Result {
             List<Column> columns,
             UnaryOperator<Batch> effects,
             CancellationToken watch,
+            Rights needed,
             Owner owner) {
+        this.needed = needed;
         this.effects = effects;
         this.run = run;
         this.rerun = rerun;
@@ -123,7 +127,7 @@ final class QueryResult implements Result {
                 suspended = false;
                 owner.resumed(watch);
             }
-            owner.reading(run.snapshot(), watch, isNewFetch);
+            owner.reading(run.snapshot(), needed, watch, isNewFetch);
             watch.onCancel(run::cancel);
             Optional<Batch> next = givenBack ? nextRows() : nextRows().map(effects);
             givenBack = false;

@@ -148,6 +148,10 @@ final class FakeNode implements Catalog, Cuts, Engine, Transport, Scheduler {
         known = agreed;
     }
 
+    void replace(IndexInfo index) {
+        change(indices -> indices.put(index.name(), index));
+    }
+
     void drop(String name) {
         change(indices -> indices.remove(name));
     }

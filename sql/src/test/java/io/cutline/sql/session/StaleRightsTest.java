@@ -1,10 +1,12 @@
 package io.cutline.sql.session;
 
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutline.core.ErrorCode;
 import io.cutline.core.access.Audit;
 import io.cutline.core.access.Caller;
+import io.cutline.core.access.Right;
 import io.cutline.core.access.Rights;
 import io.cutline.core.data.Batch;
 import io.cutline.core.data.Type;
@@ -52,6 +54,21 @@ class StaleRightsTest {
             rows.suspend();
             acknowledged = Rights.NONE;
             assertThatThrownBy(rows::next).hasMessageContaining("lacks the read right");
+        }
+    }
+
+    @Test
+    void aCursorOnTheCatalogEndsOnceATableIsHidden() {
+        acknowledged = new Rights(Map.of("orders", Right.WRITE, "buyers", Right.READ));
+        String query = "SELECT column_name FROM information_schema.columns";
+        try (Result first = run(query);
+                Result second = run(query)) {
+            first.suspend();
+            second.suspend();
+            acknowledged = new Rights(Map.of("ord*", Right.READ, "buyers", Right.READ));
+            assertThatCode(first::next).doesNotThrowAnyException();
+            acknowledged = new Rights(Map.of("buyers", Right.READ));
+            assertThatThrownBy(second::next).hasMessageContaining("lacks the read right");
         }
     }
 
