@@ -7,8 +7,10 @@ Found by a model's independent check of the promises. The code is in fd08bf64 to
 **The cause.** The age was the answering node's wall clock less that of the node which named the cut.
 
 **The fix.** It is now at least the time since the node last asked the metadata's leader and was not told of the cut. That goes by the monotonic clock, as its peers correct it.
+A model's review showed two gaps in that. So a node that starts now asks the metadata's voters for those times, and a cut records how old it was when it was listed (wire level 8).
 
-**The test.** `LateChangesTest.aNamedCutIsAtLeastAsOld…`. It costs nothing that was measured. The age may be too high by the length of a poll, or of a time out of touch.
+**The test.** `LateChangesTest.aNamedCutIsAtLeastAsOld…` and `aNodeThatStartsLater…`. The age at listing has none. It costs nothing that was measured. The age may be too high by the length of a poll, or of a time out of touch.
 
-**What is left.** Wall clocks still count for the time before a node started, and for the time before an earlier cut was named by its id. After a stop of every node nothing else could: two runs that differ only in the length
-of the stop, with the wall clocks set to agree, look the same to every node. Where some peer stayed up, a restarted node could ask it. That was not built (`repro/named_cut_looks_fresh.py restart`).
+**What is left.** Wall clocks still count for the time before a stop of every voter, until a starting node has its answer, and below level 8 (`repro/named_cut_looks_fresh.py restart`).
+Two runs that differ only in the length of a stop of every node, with the wall clocks set to agree, look the same to all. So the only safe age would be a constant of many years, for every named cut after every such stop.
+That would keep the letter of the promise, and make the age useless wherever clocks are right. It was not built.

@@ -150,7 +150,7 @@ public final class ClusterNode implements AutoCloseable {
                 detours, raft, scheduler, config.rebuildAfter(), config.writeLease(), new SecureRandom(), stored);
         knownIndices = new KnownIndices(catalog, scheduler);
         metadata.askThrough(catalog);
-        NameInheritance.start(transport, catalog);
+        NameInheritance.start(transport, scheduler, catalog);
         logins = new Logins(
                 detours.withoutPings(),
                 scheduler,

@@ -282,6 +282,10 @@ public final class MetadataClient implements Catalog {
                 .orElse(0L));
     }
 
+    CutSightings cutSightings() {
+        return cutSightings;
+    }
+
     AwakeClock awakeClock() {
         return awakeClock;
     }

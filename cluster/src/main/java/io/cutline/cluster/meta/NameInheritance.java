@@ -1,14 +1,19 @@
 package io.cutline.cluster.meta;
 
 import io.cutline.core.rpc.Rpc;
+import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
 import io.cutline.core.wire.Since;
 import io.cutline.core.wire.WireLevel;
 import io.cutline.net.state.FormerNames;
+import io.cutline.net.state.NamedCut;
 import java.time.Duration;
+import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 
-/** Lets a node that has just started judge patterns at earlier cuts, by the {@link FormerNames} of the metadata's voters. */
+/** Lets a node that has just started judge patterns at earlier cuts, by the {@link FormerNames} of the metadata's voters. They tell it the ages of named cuts too. */
 public final class NameInheritance {
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
@@ -18,19 +23,37 @@ public final class NameInheritance {
     private static final Rpc<Request, FormerNames.Memory> ASK =
             Rpc.of("meta.formerNames", Rpc.Lane.QUERY, Request.class, FormerNames.Memory.class);
 
+    /** By pin, as {@link MetadataClient#listedFor}. */
+    @Since(8)
+    record Ages(Map<UUID, Long> nanos) {}
+
+    private static final Rpc<Request, Ages> ASK_AGES =
+            Rpc.of("meta.cutAges", Rpc.Lane.QUERY, Request.class, Ages.class);
+
     private NameInheritance() {}
 
     /** If no voter answers, such patterns are refused. */
-    public static void start(Transport transport, MetadataClient metadata) {
+    public static void start(Transport transport, Scheduler scheduler, MetadataClient metadata) {
         FormerNames own = metadata.formerNames();
         transport.serve(ASK, (_, _) -> CompletableFuture.completedFuture(own.memory()));
+        transport.serve(
+                ASK_AGES,
+                (_, _) -> CompletableFuture.completedFuture(new Ages(metadata.state().namedCuts().stream()
+                        .collect(Collectors.toMap(
+                                NamedCut::pin, cut -> metadata.listedFor(cut).toNanos())))));
         metadata.joined()
                 .thenRun(() -> metadata.state().metadata().members().stream()
                         .filter(voter -> WireLevel.allows(8)
                                 && !voter.equals(transport.self())
                                 && !metadata.state().indices().isEmpty())
-                        .forEach(voter -> transport
-                                .call(voter, ASK, new Request(), TIMEOUT)
-                                .thenAccept(own::inherit)));
+                        .forEach(voter -> {
+                            long askedNanos = scheduler.nanoTime();
+                            transport.call(voter, ASK, new Request(), TIMEOUT).thenAccept(own::inherit);
+                            transport
+                                    .call(voter, ASK_AGES, new Request(), TIMEOUT)
+                                    .thenAccept(ages -> ages.nanos()
+                                            .forEach((pin, age) ->
+                                                    metadata.cutSightings().inherit(pin, askedNanos - age)));
+                        }));
     }
 }

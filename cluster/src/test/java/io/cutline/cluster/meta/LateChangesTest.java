@@ -207,6 +207,25 @@ class LateChangesTest {
     }
 
     @Test
+    void aNodeThatStartsLaterLearnsTheAgeOfANamedCut() {
+        var covered = new NamedCut.Covered(create(new UUID(0, 2)), List.of());
+        var cut = new NamedCut("then", new UUID(0, 9), NamedCut.Status.MAKING, 0, 0, 0, List.of(covered));
+        submit("n1", new Command.ChangeCuts(new CutChange.Begin(cut)));
+        sim.run(Duration.ofSeconds(35));
+        SimNode voter = sim.node("n0").orElseThrow();
+        NameInheritance.start(voter, voter, clients.get("n0"));
+
+        SimNode node = sim.start("n3");
+        var late = new MetadataClient(
+                new NodeInfo("n3", "n3", "", "", "", true, false), node, node, () -> Optional.of(VOTERS));
+        NameInheritance.start(node, node, late);
+        late.start(_ -> true, () -> true, _ -> {});
+        sim.run(Duration.ofSeconds(3));
+
+        assertThat(late.listedFor(cut)).isBetween(Duration.ofSeconds(40), Duration.ofSeconds(45));
+    }
+
+    @Test
     void aChangeWhoseAnswerWasLostIsNotAppliedAgainAfterThousandsOfOthers() {
         sim.network().block("n0", "n2");
         CompletableFuture<Long> resent = submit("n2", new Command.Drain("n1", true));

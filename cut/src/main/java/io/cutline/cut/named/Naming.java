@@ -166,7 +166,8 @@ final class Naming {
                         cut.metadataVersion(),
                         clock.millis() - lease.ageMillis(),
                         covered)
-                .withEveryIndex(names);
+                .withEveryIndex(names)
+                .withFirstAge(lease.ageMillis());
     }
 
     private static NamedCut.Covered covered(IndexInfo index, Cut cut, Set<String> aliasesOfOthers) {

@@ -21,6 +21,7 @@ import java.util.stream.Collectors;
  * @param pin new each time that the name is used
  * @param cutId 0 while it is being made, as are the other numbers
  * @param takenMillis a wall clock from before its instant
+ * @param firstAgeMillis it was no older than this when it was first listed
  * @param everyIndex the aliases of each index of that time, in the cut or not. Empty if that was not kept
  */
 public record NamedCut(
@@ -31,7 +32,8 @@ public record NamedCut(
         long metadataVersion,
         long takenMillis,
         List<Covered> indices,
-        @Since(8) @Added(tag = 0, skippable = true) Map<String, List<String>> everyIndex) {
+        @Since(8) @Added(tag = 0, skippable = true) Map<String, List<String>> everyIndex,
+        @Since(8) @Added(tag = 1, skippable = true) long firstAgeMillis) {
     /** Digits alone are the id of a cut. */
     private static final Pattern NAME = Pattern.compile("(?![0-9]+$)[a-z0-9][a-z0-9_.-]{0,127}");
 
@@ -43,7 +45,7 @@ public record NamedCut(
             long metadataVersion,
             long takenMillis,
             List<Covered> indices) {
-        this(name, pin, status, cutId, metadataVersion, takenMillis, indices, Map.of());
+        this(name, pin, status, cutId, metadataVersion, takenMillis, indices, Map.of(), 0);
     }
 
     public enum Status {
@@ -150,11 +152,15 @@ public record NamedCut(
     }
 
     public NamedCut with(Status other) {
-        return new NamedCut(name, pin, other, cutId, metadataVersion, takenMillis, indices, everyIndex);
+        return new NamedCut(name, pin, other, cutId, metadataVersion, takenMillis, indices, everyIndex, firstAgeMillis);
     }
 
     public NamedCut withEveryIndex(Map<String, List<String>> all) {
-        return new NamedCut(name, pin, status, cutId, metadataVersion, takenMillis, indices, all);
+        return new NamedCut(name, pin, status, cutId, metadataVersion, takenMillis, indices, all, firstAgeMillis);
+    }
+
+    public NamedCut withFirstAge(long millis) {
+        return new NamedCut(name, pin, status, cutId, metadataVersion, takenMillis, indices, everyIndex, millis);
     }
 
     /** It knows of no index but those. */

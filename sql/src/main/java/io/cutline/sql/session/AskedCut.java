@@ -56,7 +56,8 @@ record AskedCut(String text) {
     }
 
     private static CutLease leaseOn(NamedCut cut, ClusterState state, SqlService.Host host) {
-        return NamedLease.on(cut, state, host.clock()).olderThan(host.catalog().listedFor(cut));
+        return NamedLease.on(cut, state, host.clock())
+                .olderThan(host.catalog().listedFor(cut).plusMillis(cut.firstAgeMillis()));
     }
 
     /** An answer from a named cut gives its id too. Several may have one id, each for other indices. */
