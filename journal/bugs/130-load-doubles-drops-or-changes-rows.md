@@ -24,16 +24,19 @@ To read INT96 as nanoseconds would overflow in the year 2262.
 Some files that loaded rightly are now asked about: a list of countries with Namibia,
 a sheet with empty rows, a quotient of twenty digits. The check for an edition waits for a cut.
 
-**Left.** Names are still evidence: a first row that says `Name`, serial days under `amount`, or the code `1.10` under `price`, is believed. A copy with a value changed in most rows passes for new data.
-No program could tell these (`expectedToFail…` in `DataFileTest` and `LoadTest`), since each has the very bytes of a clean file that means something else:
+**A copy with a figure changed in every row** passed for new data. It is now known by its keys, and a daily file passes by its date. One without a date has the bytes of a correction, and needs `--append`: its rows could not be told from the earlier ones anyway.
+That costs one more query (`LoadTest.anEditionThatChangesAFigure…`). To demand `--append` whenever the index holds another file was not chosen, since it would stop every script that loads a table in parts.
+
+**Left.** Names are still evidence: a first row that says `Name`, serial days under `amount`, or the code `1.10` under `price`, is believed. A copy with a text or a date changed in most rows passes for new data.
+No program could tell these (`expectedToFail…` in `DataFileTest`), since each has the very bytes of a clean file that means something else:
 
 | bytes | the clean file | the other |
 | --- | --- | --- |
 | `amount`, `45297` | an amount | 6 January 2024 |
 | `price`, `1.10` | a price | a version |
 | `Name`, `Rank` | a header and one name | two words |
-| the same keys with other prices | the next day's figures | a correction |
+| the same rows with other dates | the next day's figures | a correction |
 
-To ask about each would refuse every table of text, every price that ends in 0, and every daily file. `--type`, `--columns`, `--date-format` and `--id` say what is meant.
+To ask about each would refuse every table of text, every price that ends in 0, and every daily file. Those load rightly at fd08bf64, and are far more common than their doubles, so users would lose. `--type`, `--columns`, `--date-format` and `--id` say what is meant.
 
 With `--id`, a user who may not query gets no check for an edition that was loaded without it.

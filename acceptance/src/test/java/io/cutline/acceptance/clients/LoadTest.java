@@ -255,14 +255,18 @@ class LoadTest {
         assertThat(load("rekeyed", file, http, "--id=item.code").output()).contains("--append");
     }
 
-    /** It looks like the next day's figures for the same keys. */
     @Test
-    void expectedToFailAnEditionThatChangesEveryRowIsRefused() throws IOException {
-        load("repriced", table("k,price", "%d,1", 0, 10), cluster.node(0).http())
+    void anEditionThatChangesAFigureInEveryRowIsRefusedAndTheNextDaysIsNot() throws IOException {
+        String http = cluster.node(0).http();
+        load("repriced", table("k,price", "%d,1", 0, 10), http).require();
+        assertThat(load("repriced", table("k,price", "%d,2", 0, 10), http).output())
+                .contains("an earlier edition");
+        assertThat(rows("SELECT count(*) FROM repriced")).hasToString("[[10]]");
+
+        load("daily_prices", table("k,price,day", "%d,1,2024-01-30", 0, 10), http)
                 .require();
-        load("repriced", table("k,price", "%d,2", 0, 10), cluster.node(0).http())
+        load("daily_prices", table("k,price,day", "%d,2,2024-01-31", 0, 10), http)
                 .require();
-        assertThat(rows("SELECT count(*) FROM repriced")).hasToString("[[20]]");
     }
 
     private Path table(String header, String row, int from, int to) throws IOException {

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -13,6 +14,7 @@ import java.util.stream.Collectors;
  * Notices a file that was loaded before, whole or in part, and has been edited since. Its rows have new ids, and so would count twice.
  * Two files are editions of one if half the rows of either are in the other, by the values of the columns that both have.
  * If most names differ, as after headers were renamed, a row is its values in any order.
+ * A file whose figures were all corrected is known by its keys: the first column and those that hold no figure, if they tell its rows apart.
  */
 final class EarlierEdition {
     /** The hash of the file that a document is from. Those with other ids count as one more file. */
@@ -20,6 +22,10 @@ final class EarlierEdition {
 
     private static final int MOST_SUSPECTS = 20;
     private static final int SAMPLED = 50;
+
+    /** Fewer keys may be shared by chance. */
+    private static final int FEWEST_KEYS = 5;
+
     private static final int MOST_ALIKE = 1000;
     private static final int MOST_ALIKE_CHARACTERS = MOST_ALIKE * Rehearsal.LONGEST_NARROW;
 
@@ -46,6 +52,13 @@ final class EarlierEdition {
         holdsHalfOfTheFile = holdsHalf(inSharedColumns(alike), inSharedColumns(own));
     }
 
+    /** Of rows that have been cut down to their keys. */
+    private EarlierEdition(Set<RowValues> alike, Set<RowValues> own) {
+        shared = Set.of();
+        sample = Set.of();
+        holdsHalfOfTheFile = holdsHalf(alike, own);
+    }
+
     /** The files in the index that have some rows like those of the rehearsed one. */
     static List<EarlierEdition> suspects(Table table, JsonNode mappings, Ids ids, Rehearsal rehearsal) {
         if (rehearsal.sample().isEmpty()) {
@@ -56,9 +69,13 @@ final class EarlierEdition {
             String other = hasOtherId(ids);
             String query = "SELECT %1$s FROM %2$s WHERE %3$s AND %4$s GROUP BY 1 ORDER BY count(*) DESC LIMIT %5$d"
                     .formatted(FILE, table.name(), any.sql(), other, MOST_SUSPECTS);
-            return table.column(query, any.parameters()).stream()
-                    .map(hash -> read(table, hash, other, mappings, rehearsal.sample()))
-                    .toList();
+            Optional<EarlierEdition> byKeys = ids instanceof Ids.ByLine(String hash)
+                    ? withItsKeys(table, hash, other, mappings, rehearsal)
+                    : Optional.empty();
+            return byKeys.map(List::of)
+                    .orElseGet(() -> table.column(query, any.parameters()).stream()
+                            .map(hash -> read(table, hash, other, mappings, rehearsal.sample()))
+                            .toList());
         } catch (RestClient.Failure e) {
             // Such a node answers 503 for ever.
             if (e.mayPass() && !e.getMessage().contains("--no-queries")) {
@@ -72,6 +89,42 @@ final class EarlierEdition {
                             + e.getMessage(),
                     e);
         }
+    }
+
+    private static Optional<EarlierEdition> withItsKeys(
+            Table table, String hash, String other, JsonNode mappings, Rehearsal rehearsal) {
+        List<RowValues> probes = valuesOf(rehearsal.probes().stream().distinct().toList());
+        List<String> columns = new ArrayList<>();
+        Leaves.forEach(rehearsal.sample().getFirst(), (name, _, _) -> columns.add(name));
+        columns.remove(CsvLines.ROW_LABEL);
+        Set<String> key = new HashSet<>(RowValues.namesIn(probes));
+        boolean hasFigures = key.removeIf(name -> name.equals(CsvLines.ROW_LABEL)
+                || (columns.indexOf(name) != 0 && probes.stream().anyMatch(row -> row.hasFigureIn(name))));
+        if (!hasFigures || probes.size() < FEWEST_KEYS || keysOf(probes, key).size() < probes.size()) {
+            return Optional.empty();
+        }
+        Resemblance alike = Resemblance.to(rehearsal.sample(), mappings, key::contains);
+        String rows = "SELECT _source FROM %s WHERE %s AND %s LIMIT %d"
+                .formatted(
+                        table.name(),
+                        other,
+                        alike.sql(),
+                        Math.clamp(MOST_ALIKE_CHARACTERS / widestOf(rehearsal.sample()), 1, MOST_ALIKE));
+        // A load that an earlier version or --append has let begin may be run again.
+        String begun = "SELECT _id FROM %s WHERE _id LIKE '%s-%%' LIMIT 1".formatted(table.name(), hash);
+        return Optional.of(new EarlierEdition(
+                        keysOf(valuesOf(table.column(rows, alike.parameters())), key),
+                        keysOf(valuesOf(rehearsal.sample()), key)))
+                .filter(edition -> edition.holdsHalfOfTheFile
+                        && table.column(begun, List.of()).isEmpty());
+    }
+
+    private static Set<RowValues> keysOf(List<RowValues> rows, Set<String> key) {
+        return rows.stream().map(row -> row.only(key)).collect(Collectors.toSet());
+    }
+
+    private static int widestOf(List<String> rows) {
+        return rows.stream().mapToInt(String::length).max().orElseThrow();
     }
 
     /** The condition that this load would give a document's row another id than it has. */
@@ -96,7 +149,7 @@ final class EarlierEdition {
                 .filter(row -> row.length() <= Rehearsal.LONGEST_NARROW)
                 .map(String::strip)
                 .toList());
-        int widest = own.stream().mapToInt(String::length).max().orElseThrow();
+        int widest = widestOf(own);
         String sameFirst = " AND %s GROUP BY 1 ORDER BY _source = ANY ($%d::text[]) DESC LIMIT %d"
                 .formatted(alike.sql(), parameters.size(), Math.clamp(MOST_ALIKE_CHARACTERS / widest, 1, MOST_ALIKE));
         return new EarlierEdition(

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.StringJoiner;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** A condition in SQL that few documents meet, but each that equals one of some rows in the columns that it has. */
 record Resemblance(String sql, List<Object> parameters) {
@@ -23,6 +24,10 @@ record Resemblance(String sql, List<Object> parameters) {
     private record Comparison(String sql, Function<String, Optional<Object>> key) {}
 
     static Resemblance to(List<String> sources, JsonNode mappings) {
+        return to(sources, mappings, _ -> true);
+    }
+
+    static Resemblance to(List<String> sources, JsonNode mappings, Predicate<String> compared) {
         Map<String, Set<String>> values = new LinkedHashMap<>();
         for (String source : sources) {
             Leaves.forEach(
@@ -30,6 +35,7 @@ record Resemblance(String sql, List<Object> parameters) {
                     (name, _, text) ->
                             values.computeIfAbsent(name, _ -> new TreeSet<>()).add(text));
         }
+        values.keySet().removeIf(compared.negate());
         Map<String, ObjectNode> fields = plainColumns(mappings);
         var all = new StringJoiner(" AND ");
         var any = new StringJoiner(" OR ", "(", ")").setEmptyValue("true");

@@ -64,6 +64,12 @@ record RowValues(Map<String, List<Object>> byName) {
         return new RowValues(values.size() < 2 ? Map.of() : Map.of("", values));
     }
 
+    /** Whether that is an amount or the like, and not a date or a period that is written as a number. */
+    boolean hasFigureIn(String name) {
+        return byName.getOrDefault(name, List.of()).stream().anyMatch(BigDecimal.class::isInstance)
+                && !Heading.of(name).suggestsPeriodsOrIds();
+    }
+
     RowValues only(Set<String> names) {
         Map<String, List<Object>> kept = new HashMap<>(byName);
         kept.keySet().retainAll(names);
