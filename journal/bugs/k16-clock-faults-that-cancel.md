@@ -12,4 +12,18 @@
 | cuts' age, with sites half a second apart | under 1.5 s | 1.7 s |
 | cuts resume, with the next assembler at the other site | under 5 s | 5 s |
 
-That breaks promises 4 and 6 with no clock fault at all, so it was not kept. Sending extra probes just around each instant would help near nodes only, and was not tried.
+That breaks promises 4 and 6 with no clock fault at all, so it was not kept.
+
+**A second try** used the same two readings, from two extra probes: one timed to come back just before the instant, and one sent just after it. Relays pass both on ([the patch](k16-probes-around-the-instant.patch)).
+The bracket is then about a round trip wide, and holds the true reading whatever the clocks do. Of 62 simulations of slow nodes, distant sites and large clusters, one failed: cuts were 1.68 s old with sites half a second apart, against 1.5 s.
+Real nodes shared three cores, with up to 2,000 writes a second, in one run of 20 s each:
+
+| | 3 nodes, today | with the probes | 6 nodes, today | with the probes |
+| --- | --- | --- | --- | --- |
+| leaders' refusals, in about 200 rounds | 0 | 33 | 1 | 43 |
+| p99 of cuts' age, in ms | 546 | 539 | 508 | 697 |
+
+Today's bracket is the tightest of many probes, and this one rests on two, so each late wake-up probably costs a round. A cut needs every group's word, so at that rate few rounds would be whole among dozens of nodes.
+That was not run. It also doubles the assembler's calls, and trebles them among small nodes. It was not kept, since promise 4 gives way.
+
+**Left to try.** That design with holds that do not shrink so soon, measured on many real nodes. Having each node notice its own clock's jumps would not do: by reasoning, equal stalls on three nodes can tear a cut with no jump.
