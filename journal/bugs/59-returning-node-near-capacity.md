@@ -99,10 +99,10 @@ The runs that waited lacked only the rule that a long query counts as four of th
 **Cause of those refusals.** While short queries wait, the long lane comes down to one at a time. So a few long ones used up their 6 s while the backlog was already shrinking. The first of them marked the whole backlog as a flood.
 
 **Fix.** When `max_queue_wait` is up, the query is refused or begins, and either is final. One that begins is planned and takes its cut then. It uses the workers in its old place in the queue, as a query that has begun may already wait for memory.
-After 6 s it runs beyond the window. The backlog is a flood only once over 16 of a lane do that together. With 8, four of the 20 seeds still had refusals. **Answers come no sooner than before.** What changes is that the cut is taken in time, and that no refusal comes late.
+After 6 s it may be one of 32 that run beyond the window. Our first version had no such bound, and let 2,024 simulated queries run at once. The backlog is a flood only once over 16 of a lane do that together. With 8, four of the 20 seeds still had refusals. **Answers come no sooner than before.** What changes is that the cut is taken in time, and that no refusal comes late.
 
 **Where the promises do conflict.** If the nodes that are left cannot bear the load for good, the backlog has no bound. Some query must then be refused or time out, whatever the design. We refuse once the wait has passed about 8 s, since a longer queue would make every client late, and not only the excess.
 
-**Tests.** `RecoveryBacklogTest.eachQueryBeginsOrIsRefused…` and `aLoadNearCapacityIsNotRefused…`, which was expected to fail and now has no refusal in 20 seeds. `SessionTest.besideAFault…`.
+**Tests.** `RecoveryBacklogTest.eachQueryBeginsOrIsRefused…` and `aLoadNearCapacityIsNotRefused…`, which was expected to fail and now has no refusal in 20 seeds. `fewOfThoseThatHaveBegun…` holds the bound, and `SessionTest.besideAFault…` the order of cut and turn. Each failed without its fix.
 
-**Cost.** Such an answer's cut is up to 6 s older when it arrives, and is held for that long. Queries that have begun are still served after their backlog has been taken for a flood.
+**Cost.** Such an answer's cut is older by that wait when it arrives, and is held for that long. Queries that have begun are still served after their backlog has been taken for a flood.

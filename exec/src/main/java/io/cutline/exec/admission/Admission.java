@@ -248,7 +248,7 @@ public final class Admission {
         }
         if (waitsOutAFault(ticket, maxWait)) {
             ticket.state = new State.Waiting(
-                    waiting.queue(), clock.schedule(UsualLoad.GRACE, () -> runOutOfTurn(ticket, lane)));
+                    waiting.queue(), clock.schedule(UsualLoad.GRACE, () -> markOverdue(ticket, lane)));
             return () -> ticket.admitted.complete(null);
         }
         boolean excused = beginsCold(ticket, maxWait);
@@ -262,16 +262,14 @@ public final class Admission {
         return () -> ticket.admitted.completeExceptionally(refusal("did not begin", maxWait));
     }
 
-    private void runOutOfTurn(Ticket ticket, Lane lane) {
+    private void markOverdue(Ticket ticket, Lane lane) {
         synchronized (this) {
-            if (!(ticket.state instanceof State.Waiting)) {
-                return;
+            ticket.overdue = true;
+            if (ticket.state instanceof State.Waiting) {
+                usualLoad.noteOverrun(lane.overrun());
             }
-            usualLoad.noteOverrun(lane.running.size() - lane.window.size());
-            leave(ticket, new State.Closed());
-            run(ticket, lane);
         }
-        ticket.letRun();
+        admitWaiting();
     }
 
     synchronized void resume(Ticket ticket) {

@@ -39,6 +39,9 @@ public final class Ticket implements AutoCloseable {
     /** How many its queue had admitted when it came. */
     long admittedBefore;
 
+    /** Whether it has begun, and waited too long for its turn. */
+    boolean overdue;
+
     /** The user against whose limit it counts, or null. */
     volatile String countedFor;
 

@@ -16,7 +16,7 @@ import java.util.OptionalLong;
  * slow cluster inflates their cost. For the holder of {@link Admission}'s lock.
  */
 final class UsualLoad {
-    /** A query that has begun waits no longer than this for its turn. */
+    /** A query that has begun, and waited this long for its turn, is overdue. */
     static final Duration GRACE = Duration.ofSeconds(6);
 
     private static final double NOW_NANOS = Duration.ofSeconds(2).toNanos();

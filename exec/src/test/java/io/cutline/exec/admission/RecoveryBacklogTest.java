@@ -62,6 +62,17 @@ class RecoveryBacklogTest {
         });
     }
 
+    /** All at once they would fill the memory, and each take as long as the whole backlog. */
+    @Test
+    void fewOfThoseThatHaveBegunRunBeyondTheWindow() {
+        SimulatedLoad load = offered(0, 0.8, true);
+        load.coldness = second -> second > 30 ? 20 : 1;
+        load.sim.run(ofSeconds(50));
+        long running =
+                load.started - load.outcomes.stream().filter(Outcome::answered).count();
+        assertThat(running).isBetween(1L, 64L * SimulatedLoad.NODES);
+    }
+
     @Test
     void withNoFaultTheSameBacklogIsRefused() {
         SimulatedLoad load = slowed(0, 45, false);

@@ -41,6 +41,9 @@ final class SimulatedLoad {
     final List<Outcome> outcomes = new ArrayList<>();
     Duration maxWait = MAX_WAIT;
     boolean deaf;
+
+    /** How many queries have been let at the workers. */
+    int started;
     /** How many times longer all work takes that begins at this second. */
     DoubleUnaryOperator coldness = _ -> 1;
     /** Whether each node scans for itself, as it does where it holds every shard. */
@@ -167,6 +170,7 @@ final class SimulatedLoad {
         }
 
         private CompletableFuture<Void> run(Kind kind, Ticket ticket) {
+            started++;
             if (kind.cpuMillis == 0) {
                 CompletableFuture<Void> failed = new CompletableFuture<>();
                 sim.after(Duration.ofSeconds(5), () -> failed.complete(null));
