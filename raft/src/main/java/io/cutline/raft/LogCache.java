@@ -11,6 +11,7 @@ import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.raftlog.segmented.LogSegment;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLog;
@@ -33,9 +34,13 @@ final class LogCache implements AutoCloseable {
     private static final Method ROLL = method(SegmentedRaftLogCache.class, "rollOpenSegment", boolean.class);
     private static final Method CLOSE_FILE = method(WORKER.getType(), "closeLogSegment", LogSegment.class);
     private static final Method CACHED_BYTES = method(LogSegment.class, "getTotalCacheSize");
+    private static final Method ENTRIES = method(LogSegment.class, "numOfEntries");
     private static final Method END = method(LogSegment.class, "getEndIndex");
     private static final Method FILE = method(LogSegment.class, "getFile");
     private static final Method EVICT = method(LogSegment.class, "evictCache");
+
+    /** What Ratis keeps to find an entry, for as long as its file exists. A histogram of the heap showed about 220. */
+    private static final int RECORD_BYTES = 256;
 
     private final Supplier<RaftLog> log;
     private final Shares.Share share;
@@ -60,7 +65,7 @@ final class LogCache implements AutoCloseable {
             Object open = open();
             if (files.isOpened()
                     && open != null
-                    && 2 * bytesOf(open) > bytes()
+                    && 2 * heldBy(open) > sum(LogCache::heldBy)
                     && files.getFlushIndex() >= (long) call(END, open)) {
                 reflect(() -> CLOSE_FILE.invoke(WORKER.get(files), open));
                 reflect(() -> ROLL.invoke(cache(), false));
@@ -70,7 +75,7 @@ final class LogCache implements AutoCloseable {
 
     /** Drops the closed files before an entry if this log holds more than it may, and says whether what is left fits. */
     boolean trimBefore(long index) {
-        if (share.resize(bytes())) {
+        if (fits()) {
             return true;
         }
         for (Object segment : closed()) {
@@ -79,7 +84,16 @@ final class LogCache implements AutoCloseable {
                 call(EVICT, segment);
             }
         }
-        return share.resize(bytes());
+        return fits();
+    }
+
+    private boolean fits() {
+        return share.resize(sum(LogCache::heldBy));
+    }
+
+    /** Whether this log holds more than it may, and most of that would go only with its files. */
+    boolean hasTooManyEntries() {
+        return !fits() && 2 * bytes() < sum(LogCache::heldBy);
     }
 
     /** What Ratis's writer now appends to. Only on that thread. */
@@ -87,9 +101,14 @@ final class LogCache implements AutoCloseable {
         return reflect(() -> STREAM.get(WORKER.get(log.get())));
     }
 
+    /** Of the entries themselves. */
     long bytes() {
+        return sum(LogCache::bytesOf);
+    }
+
+    private long sum(ToLongFunction<Object> ofSegment) {
         Object open = open();
-        return closed().stream().mapToLong(LogCache::bytesOf).sum() + (open == null ? 0 : bytesOf(open));
+        return closed().stream().mapToLong(ofSegment).sum() + (open == null ? 0 : ofSegment.applyAsLong(open));
     }
 
     /**
@@ -115,6 +134,10 @@ final class LogCache implements AutoCloseable {
 
     private Object open() {
         return reflect(() -> OPEN.get(cache()));
+    }
+
+    private static long heldBy(Object segment) {
+        return bytesOf(segment) + (long) RECORD_BYTES * (int) call(ENTRIES, segment);
     }
 
     private static long bytesOf(Object segment) {

@@ -256,11 +256,12 @@ final class RatisRun implements AutoCloseable {
                 && new CommittedEntries(log(), committed, last().term()).areContradictedBy(append, previousWriter);
     }
 
-    /** Drops the files that neither the machine nor a follower that is catching up still needs, but for some spares. */
+    /** Drops the files that neither the machine nor a follower that is catching up still needs, but for some spares while the heap has room. */
     void truncate() throws IOException {
         applier.refreshDurable();
         long durable = applier.durable().index();
-        if (durable == truncatedAtIndex) {
+        boolean cramped = cache.hasTooManyEntries();
+        if (durable == truncatedAtIndex && !cramped) {
             return;
         }
         long needed = replicators().stream()
@@ -274,8 +275,8 @@ final class RatisRun implements AutoCloseable {
                 .filter(end -> end < durable)
                 .toList();
         int unneeded = (int) ends.stream().filter(end -> end < needed - 1).count();
-        int drop = Math.max(
-                Math.min(unneeded, ends.size() - wiring.settings().spareSegments()), ends.size() - MAX_HELD_SEGMENTS);
+        int surplus = Math.max(ends.size() - wiring.settings().spareSegments(), cramped ? 1 : 0);
+        int drop = Math.max(Math.min(unneeded, surplus), ends.size() - MAX_HELD_SEGMENTS);
         RaftLog log = division.getRaftLog();
         if (drop > 0) {
             log.purge(ends.get(drop - 1));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -37,6 +38,25 @@ class LogCacheTest {
             group.start("a", "b", "c");
             group.assertWhole();
             awaitSmallCaches(group);
+        }
+    }
+
+    /** Each entry of a file has a record on the heap, which is larger than a small entry itself. */
+    @Test
+    void spareFilesGoOnceTheirEntriesAreTooManyForTheHeap() throws IOException {
+        try (TestGroup group = new TestGroup(root, SETTINGS, "a")) {
+            TestGroup.Node leader = group.leader();
+            RatisRun run = ((RatisReplica) leader.replica).running();
+            group.writeAtOnce(1000);
+            group.write(1, 0);
+            eventually().pollInterval(Duration.ofMillis(200)).until(() -> {
+                group.write(1, 0);
+                leader.machine.commit();
+                return run.log().getStartIndex() > 1000 - CACHE_BYTES / 200;
+            });
+            group.stop("a");
+            group.start("a");
+            group.assertWhole();
         }
     }
 
