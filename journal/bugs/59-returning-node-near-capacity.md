@@ -92,17 +92,31 @@ The runs that waited lacked only the rule that a long query counts as four of th
 
 **Left.** With `shared`, the returning node takes half of the others' cores for some 25 s, at nine tenths of their capacity. No bounded wait covers that, so the script still says `BUG`. Its compiler and its catching up would have to give way to other processes.
 
-## Keeping promise 9 too
+## No late refusals
 
 **How it showed.** That fix let a query stay at the door for 8 s and then be refused, where promise 9 has it begin or be refused within 2. And 13 of 20 simulated seeds still had refusals.
 
 **Cause of those refusals.** While short queries wait, the long lane comes down to one at a time. So a few long ones used up their 6 s while the backlog was already shrinking. The first of them marked the whole backlog as a flood.
 
 **Fix.** When `max_queue_wait` is up, the query is refused or begins, and either is final. One that begins is planned and takes its cut then. It uses the workers in its old place in the queue, as a query that has begun may already wait for memory.
-After 6 s it may be one of 32 that run beyond the window. Our first version had no such bound, and let 2,024 simulated queries run at once. The backlog is a flood only once over 16 of a lane do that together. With 8, four of the 20 seeds still had refusals. **Answers come no sooner than before.** What changes is that the cut is taken in time, and that no refusal comes late.
+After 6 s it may be one of 32 that run beyond the window. Our first version had no such bound, and let 2,024 simulated queries run at once. The backlog is a flood only once over 16 of a lane do that together. We chose 16 on the test's 20 seeds, four of which still had refusals with 8. Seeds 100 to 199 then had none. **Answers come no sooner than before, and can still take over 8 s.** What changes is that the cut is taken in time, and that no refusal comes late. If to begin means to scan, promise 9 is still broken.
 
 **Where the promises do conflict.** If the nodes that are left cannot bear the load for good, the backlog has no bound. Some query must then be refused or time out, whatever the design. We refuse once the wait has passed about 8 s, since a longer queue would make every client late, and not only the excess.
 
 **Tests.** `RecoveryBacklogTest.eachQueryBeginsOrIsRefused…` and `aLoadNearCapacityIsNotRefused…`, which was expected to fail and now has no refusal in 20 seeds. `fewOfThoseThatHaveBegun…` holds the bound, and `SessionTest.besideAFault…` the order of cut and turn. Each failed without its fix.
 
 **Cost.** Such an answer's cut is older by that wait when it arrives, and is held for that long. Queries that have begun are still served after their backlog has been taken for a flood.
+
+**Real runs,** one each, on trained builds, with the clients on one core in place of two. `slowed` had no failure, and its slowest join took 7.6 s. `cold_nodes_refuse_queries.py` had none either.
+
+## Why `shared` still fails
+
+We read each kind of thread's CPU every 3 s, before the bound of 32. At 55 joins a second, the two nodes use about 3.0 of their four cores. The third then takes 1.3 to 1.8 for 20 s, and 0.9 once it is open.
+Up to 0.8 of that applies the writes that it missed, 0.3 to 0.6 runs its replay and other tasks, and 0.2 to 0.6 compiles. The others spend next to nothing more on it, so this is not work that is sent to the wrong node.
+
+| one run each | failed as it returned | and as it was rebuilt | slowest, s |
+| --- | --- | --- | --- |
+| as it is | 122 of 1,837 | 171 of 1,930 | 14.0 |
+| with no replay at all | 0 of 1,520 | 268 of 1,709 | 18.7 |
+
+So a replay that gave way to other processes would not be enough, and we did not build one. Either cold code must apply writes more cheaply, or recovery must yield to other processes' queries, which leaves a shard on two disks for longer.
