@@ -90,9 +90,11 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
         transport.serve(GroupCalls.STATUS, (_, group) -> CompletableFuture.completedFuture(leading(group)));
         transport.serve(GroupCalls.REQUEST, (_, request) -> enqueue(request));
         checkpoints = new Checkpoints(replicas::values, cpu, System::nanoTime);
+        IdleHeap idleHeap = new IdleHeap(pool);
         diskGauge.repeat(GAUGE_DISK_EVERY, () -> {
             spareDiskBytes = Math.max(0, gate.spareBytes());
             replicas.values().forEach(GroupReplica::trimOutcomes);
+            idleHeap.resize(replicas.size());
             checkpoints.startDue(spareDiskBytes);
         });
     }

@@ -121,6 +121,33 @@ class DataServiceTest {
     }
 
     @Test
+    void anIdleReplicaThatTheSlackCannotBearIsChargedToThePool() throws IOException {
+        MemoryPool pool = MemoryPool.withLimits(Map.of(MemoryUse.MEMTABLES, 32L << 10));
+        try (NettyTransport transport =
+                        new NettyTransport("n0", new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+                ThreadScheduler scheduler = new ThreadScheduler("raft");
+                RatisHost raft = new RatisHost(
+                        transport, scheduler, new PeerHealth(transport, scheduler), RaftSettings.DEFAULT);
+                DataService data = new DataService(
+                        transport,
+                        catalog,
+                        emptyLedger(transport),
+                        raft,
+                        new ListStore(() -> {}),
+                        new WriteGate(folder),
+                        pool,
+                        new CpuScheduler(1),
+                        InstantSource.system())) {
+            try (GroupReplica _ = data.open(INDEX, GROUP, folder.resolve("replica"), _ -> {})) {
+                await().atMost(Duration.ofSeconds(60))
+                        .until(() -> pool.child(MemoryUse.SEGMENTS).usedBytes() == 80 << 10);
+            }
+            await().atMost(Duration.ofSeconds(60))
+                    .until(() -> pool.child(MemoryUse.SEGMENTS).usedBytes() == 0);
+        }
+    }
+
+    @Test
     void aReplicaThatIsOrMayBeGivenUpAcknowledgesNothing() throws IOException {
         Duration patience = Duration.ofSeconds(60);
         try (NettyTransport transport =
