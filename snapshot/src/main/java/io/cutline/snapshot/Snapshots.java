@@ -15,6 +15,7 @@ import io.cutline.snapshot.archive.Damaged;
 import io.cutline.snapshot.archive.Ended;
 import io.cutline.snapshot.archive.SnapshotName;
 import io.cutline.snapshot.archive.Tally;
+import io.cutline.snapshot.archive.TooNew;
 import io.cutline.snapshot.store.BlobStores;
 import io.cutline.snapshot.store.RepositorySettings;
 import java.io.IOException;
@@ -133,8 +134,9 @@ public final class Snapshots {
             }
             return begun.isEmpty() ? Optional.empty() : Optional.of(Summary.ended(snapshot, begun.get(), ended.get()));
         } catch (Damaged e) {
-            return Optional.of(new Summary(
-                    snapshot, Optional.empty(), Optional.empty(), Summary.State.FAILED, e.getMessage(), Tally.NONE));
+            return Optional.of(Summary.unreadable(snapshot, Summary.State.FAILED, e.getMessage()));
+        } catch (TooNew e) {
+            return Optional.of(Summary.unreadable(snapshot, Summary.State.INCOMPATIBLE, e.getMessage()));
         }
     }
 
@@ -221,6 +223,8 @@ public final class Snapshots {
                 .orElseThrow(() -> missing(repository, name));
         if (snapshot.state() == Summary.State.IN_PROGRESS) {
             throw ErrorCode.SNAPSHOT_IN_USE.error(snapshot.name(), " is still being made");
+        } else if (snapshot.state() == Summary.State.INCOMPATIBLE) {
+            throw ErrorCode.RESTORE_FAILED.error(snapshot.name(), " cannot be restored here yet: ", snapshot.reason());
         } else if (snapshot.state() == Summary.State.FAILED) {
             throw ErrorCode.RESTORE_FAILED.error(
                     snapshot.name(), " has failed, and cannot be restored: ", snapshot.reason());

@@ -9,7 +9,7 @@ import java.util.Optional;
 /**
  * A snapshot as it is listed.
  *
- * @param begun empty if that is damaged
+ * @param begun empty if that cannot be read
  * @param reason why it is in this state, or nothing
  */
 public record Summary(
@@ -17,7 +17,9 @@ public record Summary(
     public enum State {
         IN_PROGRESS,
         SUCCESS,
-        FAILED
+        FAILED,
+        /** Of a later wire level, so nothing is known of it but its name. */
+        INCOMPATIBLE
     }
 
     static Summary ended(SnapshotName name, Begun begun, Ended ended) {
@@ -32,6 +34,10 @@ public record Summary(
 
     static Summary unfinished(SnapshotName name, Begun begun, State state, String reason, Tally tally) {
         return new Summary(name, Optional.of(begun), Optional.empty(), state, reason, tally);
+    }
+
+    static Summary unreadable(SnapshotName name, State state, String reason) {
+        return new Summary(name, Optional.empty(), Optional.empty(), state, reason, Tally.NONE);
     }
 
     public long startMillis() {

@@ -93,11 +93,19 @@ public final class Archive {
 
     private Map<UUID, Piece> newestManifests(List<SnapshotName> snapshots) throws IOException {
         Map<UUID, Piece> newest = new LinkedHashMap<>();
-        each(snapshots, snapshot -> unlessDamaged(() -> ended(snapshot)).flatMap(ended -> ended)).stream()
+        each(snapshots, this::endedIfReadable).stream()
                 .flatMap(Optional::stream)
                 .sorted(Comparator.comparingLong(Ended::endMillis))
                 .forEach(ended -> newest.putAll(ended.manifests()));
         return newest;
+    }
+
+    private Optional<Ended> endedIfReadable(SnapshotName snapshot) throws IOException {
+        try {
+            return ended(snapshot);
+        } catch (Damaged | TooNew _) {
+            return Optional.empty();
+        }
     }
 
     private Map<UUID, Manifest> wholeFilesOf(Map<UUID, Piece> bases) throws IOException {

@@ -19,17 +19,17 @@ final class Records {
         return blob.putInt(0, checksumOf(blob.array())).array();
     }
 
-    static <T> T unseal(Class<T> type, byte[] bytes, String key) throws Damaged {
+    static <T> T unseal(Class<T> type, byte[] bytes, String key) throws Damaged, TooNew {
         ByteBuffer blob = ByteBuffer.wrap(bytes);
         if (bytes.length < 2 * Integer.BYTES || blob.getInt() != checksumOf(bytes)) {
             throw new Damaged(key + " does not match its sum");
         }
         int format = blob.getInt();
         if (format > WireLevel.NEWEST) {
-            throw new Damaged(key + " has format " + format + ", which needs a later version of Cutline");
+            throw new TooNew(key + " has format " + format + ", which needs a later version of Cutline");
         }
         if (!WireLevel.allows(format)) {
-            throw new Damaged(WireLevel.describeNeed(key, format));
+            throw new TooNew(WireLevel.describeNeed(key, format));
         }
         try {
             return Codec.of(type).decode(Arrays.copyOfRange(bytes, blob.position(), bytes.length));

@@ -3,6 +3,7 @@ package io.cutline.snapshot.store;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Strings;
 import com.google.common.base.Suppliers;
+import com.google.common.base.Throwables;
 import io.cutline.net.state.Repository;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import javax.xml.stream.XMLStreamException;
 import org.apache.lucene.util.IOFunction;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
@@ -25,6 +27,9 @@ import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.RetryableException;
+import software.amazon.awssdk.core.interceptor.Context;
+import software.amazon.awssdk.core.interceptor.ExecutionAttributes;
+import software.amazon.awssdk.core.interceptor.ExecutionInterceptor;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.SdkHttpClient;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
@@ -33,9 +38,10 @@ import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.retries.api.BackoffStrategy;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
-import software.amazon.awssdk.services.s3.model.S3Object;
+import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** The keys of one bucket that have a prefix. Nothing is left to the SDK's defaults that could make it call any host but the endpoint. */
 final class S3Store implements BlobStore {
@@ -80,8 +86,10 @@ final class S3Store implements BlobStore {
                         sdk -> sdk.defaultProfileFile(ProfileFile.aggregator().build())
                                 .apiCallAttemptTimeout(ATTEMPT_LIMIT)
                                 .apiCallTimeout(ATTEMPT_LIMIT.multipliedBy(3))
-                                .retryStrategy(retries ->
-                                        retries.maxAttempts(ATTEMPTS).throttlingBackoffStrategy(WHEN_THROTTLED)));
+                                .addExecutionInterceptor(new WholeListings())
+                                .retryStrategy(retries -> retries.maxAttempts(ATTEMPTS)
+                                        .retryOnException(S3Store::isCutShort)
+                                        .throttlingBackoffStrategy(WHEN_THROTTLED)));
         endpoint.ifPresent(builder::endpointOverride);
         client = builder.build();
     }
@@ -129,23 +137,55 @@ final class S3Store implements BlobStore {
         return call(() -> {
             Map<String, Long> sizes = new TreeMap<>();
             client.listObjectsV2Paginator(list -> list.bucket(bucket).prefix(prefix + folder + "/")).stream()
-                    .flatMap(page -> contentsOf(page).stream())
+                    .flatMap(page -> page.contents().stream())
                     .forEach(blob -> sizes.put(blob.key().substring(prefix.length()), blob.size()));
             return sizes;
         });
     }
 
     /** The SDK reads any reply of 200 as a page, and one that names no next page as the last. Files are freed by what a listing lacks. */
-    private static List<S3Object> contentsOf(ListObjectsV2Response page) {
-        boolean goesOn = !Strings.isNullOrEmpty(page.nextContinuationToken());
-        if (page.isTruncated() == null
-                || (page.isTruncated() && !goesOn)
-                || (page.keyCount() != null
-                        && page.keyCount()
-                                > page.contents().size() + page.commonPrefixes().size())) {
-            throw new IllegalStateException("the reply to a listing is not a whole listing");
+    private static final class WholeListings implements ExecutionInterceptor {
+        /** The SDK's own first read of a body fails past its retries. */
+        @Override
+        public Optional<InputStream> modifyHttpResponseContent(
+                Context.ModifyHttpResponse context, ExecutionAttributes attributes) {
+            return context.request() instanceof ListObjectsV2Request
+                    ? context.responseBody().map(body -> readOrRetry(body, WholeListings::inMemory))
+                    : context.responseBody();
         }
-        return page.contents();
+
+        private static InputStream inMemory(InputStream body) throws IOException {
+            try (body) {
+                return new ByteArrayInputStream(body.readAllBytes());
+            }
+        }
+
+        @Override
+        public void afterUnmarshalling(Context.AfterUnmarshalling context, ExecutionAttributes attributes) {
+            if (context.response() instanceof ListObjectsV2Response page && !isWhole(page)) {
+                throw RetryableException.create("the reply to a listing is not a whole listing");
+            }
+        }
+
+        private static boolean isWhole(ListObjectsV2Response page) {
+            boolean goesOn = !Strings.isNullOrEmpty(page.nextContinuationToken());
+            return page.isTruncated() != null
+                    && (goesOn || !page.isTruncated())
+                    && (page.keyCount() == null
+                            || page.keyCount()
+                                    <= page.contents().size()
+                                            + page.commonPrefixes().size());
+        }
+    }
+
+    /** The SDK gives up on a body that it cannot read or parse. Of an error's, it leaves only that it has no code. */
+    private static boolean isCutShort(Throwable failure) {
+        if (failure instanceof S3Exception error) {
+            return error.awsErrorDetails() == null
+                    || Strings.isNullOrEmpty(error.awsErrorDetails().errorCode());
+        }
+        return Throwables.getCausalChain(failure).stream()
+                .anyMatch(cause -> cause instanceof IOException || cause instanceof XMLStreamException);
     }
 
     @Override
