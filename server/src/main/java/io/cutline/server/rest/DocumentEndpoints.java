@@ -119,10 +119,11 @@ public final class DocumentEndpoints {
                         Optional.ofNullable(request.segment("id")),
                         request.body(),
                         Conditions.of(action, request::param)));
-        IndexInfo index = targets.withNewFields(
+        IndexInfo index = targets.offerNewFields(
                         request,
                         targets.resolve(request, request.segment("index"), _ -> WriteTargets.createsIndex(write)),
                         List.of(write))
+                .mapped()
                 .join();
         WriteResult result = documents.write(index, List.of(write)).join().getFirst();
         if (result instanceof WriteResult.Failed(ErrorCode code, String reason)) {
