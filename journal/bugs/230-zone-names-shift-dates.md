@@ -12,6 +12,9 @@ Rows from below wire level 8 [keep the earlier reading](k18-zone-rules-differ.md
 At first an ambiguous date in an earlier document turned NULL when another field was updated, or a backup was restored. Now only a client's new value is refused, even under `ignore_malformed`.
 A source that is read again, restored or imported gets the earlier builds' guess.
 
+A model's independent test found that too (`repro/upgrade_turns_right_dates_into_null.py`), and that `ET` and `Pacific Time`, which name regions, were refused.
+It also found that a range's day with an abbreviation ended at midnight in UTC, so that a deletion took up to 23 hours too much (`repro/day_with_a_zone_name_ends_in_utc.py`). Such a day now ends by its own offset.
+
 **Tests.** `DateReaderTest` and `ZoneEditionsTest.anAmbiguousDateIsRefusedOnlyIfItIsNew`.
 
 **Cost.** `CST`, `IST`, `AST` and rare abbreviations need an offset beside them. An earlier document whose abbreviation was misread moves to the right instant when it is updated, or restored from a backup.

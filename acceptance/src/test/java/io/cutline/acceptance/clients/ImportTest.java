@@ -183,33 +183,38 @@ class ImportTest {
                 .containsExactly(200, 404, 200, 404, 200);
     }
 
-    @Test
-    void anUpsertThatChangesNothingIsNotTakenBack() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anUpsertThatChangesNothingIsNotTakenBack(boolean inBoth) throws IOException {
+        String index = "resent-" + inBoth;
         String upsert = "{\"doc\": {\"v\": 100}, \"doc_as_upsert\": true}";
         Program run = importAmidDeletes(
-                "resent",
-                false,
+                index,
+                inBoth,
                 () -> List.of(source, copy)
-                        .forEach(side -> side.post("/resent/_update/1", upsert).require()));
+                        .forEach(side ->
+                                side.post("/" + index + "/_update/1", upsert).require()));
 
-        assertThat(copy.get("/resent/_doc/1").status()).isEqualTo(200);
-        assertThat(copy.get("/resent/_doc/3").status()).isEqualTo(404);
+        assertThat(copy.get("/" + index + "/_doc/1").status()).isEqualTo(200);
+        assertThat(copy.get("/" + index + "/_doc/3").status()).isEqualTo(404);
         run.require();
-        assertThat(copy.get("/resent/_settings").body()).doesNotContain("gc_deletes");
+        assertThat(copy.get("/" + index + "/_settings").body()).doesNotContain("gc_deletes");
     }
 
-    @Test
-    void aCreateThatMetTheImportsOutdatedDocumentIsCopied() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCreateThatMetTheImportsOutdatedDocumentIsCopied(boolean inBoth) throws IOException {
+        String index = "recreated-" + inBoth;
         List<Integer> statuses = new CopyOnWriteArrayList<>();
         Program run = importAmidDeletes(
-                "recreated",
-                false,
+                index,
+                inBoth,
                 () -> List.of(source, copy)
-                        .forEach(side -> statuses.add(
-                                side.put("/recreated/_create/1", "{\"v\": 7}").status())));
+                        .forEach(side -> statuses.add(side.put("/" + index + "/_create/1", "{\"v\": 7}")
+                                .status())));
 
-        assertThat(statuses).containsExactly(201, 409);
-        assertThat(copy.get("/recreated/_doc/1").json().at("/_source/v").asInt())
+        assertThat(statuses).containsExactly(201, inBoth ? 201 : 409);
+        assertThat(copy.get("/" + index + "/_doc/1").json().at("/_source/v").asInt())
                 .isEqualTo(7);
         run.require();
     }

@@ -6,15 +6,20 @@ import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
+import java.time.format.TextStyle;
 import java.time.temporal.ChronoField;
+import java.time.temporal.ChronoUnit;
 import java.time.temporal.TemporalAccessor;
 import java.time.temporal.TemporalQueries;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Reads dates by one formatter, where they mean one instant. See journal/bugs/230-zone-names-shift-dates.md. */
 final class DateReader {
@@ -24,7 +29,7 @@ final class DateReader {
     private static final Set<String> AMBIGUOUS = Set.of("AST", "CST", "IST");
 
     /** SQL lacks these, and only one place uses each. */
-    private static final Set<String> OF_ONE_PLACE = Set.of("MSK", "SGT", "WEST", "WIB", "WIT", "WITA");
+    private static final Set<String> OF_ONE_PLACE = Set.of("CAT", "MSK", "SGT", "WEST", "WIB", "WIT", "WITA");
 
     private final DateTimeFormatter formatter;
     private final boolean readsZoneNames;
@@ -52,14 +57,38 @@ final class DateReader {
         if (zone == null || zone instanceof ZoneOffset || parts.isSupported(ChronoField.OFFSET_SECONDS)) {
             return DateParts.instant(parts);
         }
-        if (readsZoneNames
-                && (!text.contains(zone.getId())
-                        || CAPITALS.matcher(zone.getId()).matches())) {
+        if (namesAnOffset(text, zone)) {
             return byName(text, parts, zone);
         }
         boolean showsOnce = !parts.isSupported(ChronoField.INSTANT_SECONDS)
                 || offsetsAt(parts, zone).size() == 1;
         return showsOnce ? DateParts.instant(parts) : null;
+    }
+
+    /** What {@link #read} has given, on the clocks of the zone that the text has. */
+    ZonedDateTime inItsZone(String text, ZoneId sent, Instant instant) {
+        if (ZoneEdition.current() == ZoneEdition.JDK || !namesAnOffset(text, sent)) {
+            return instant.atZone(ZoneEdition.current().of(sent));
+        }
+        Instant local = DateParts.instantIn(ZoneOffset.UTC, formatter.parse(text));
+        return instant.atZone(ZoneOffset.ofTotalSeconds((int) instant.until(local, ChronoUnit.SECONDS)));
+    }
+
+    /** As EST does. Eastern Time names a region, whose clocks change. */
+    private boolean namesAnOffset(String text, ZoneId guessed) {
+        if (!readsZoneNames || guessed instanceof ZoneOffset) {
+            return false;
+        }
+        Locale locale = formatter.getLocale();
+        return Stream.of(
+                        guessed.getId(),
+                        guessed.getDisplayName(TextStyle.FULL, locale),
+                        guessed.getDisplayName(TextStyle.SHORT, locale))
+                .filter(name -> !CAPITALS.matcher(name).matches())
+                .noneMatch(name -> text.contains(name)
+                        && Pattern.compile("(?<![A-Za-z])" + Pattern.quote(name))
+                                .matcher(text)
+                                .find());
     }
 
     /** @param guessed some region that the JDK has for the name, whose clocks may have gone by another on that day */

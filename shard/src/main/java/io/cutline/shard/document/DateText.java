@@ -7,7 +7,6 @@ import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoField;
@@ -18,7 +17,6 @@ import java.time.temporal.TemporalQueries;
 import java.time.temporal.TemporalQuery;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -52,13 +50,12 @@ public final class DateText {
                 TemporalAccessor given = reader.formatter().parseUnresolved(text, position);
                 if (given != null && position.getIndex() == text.length() && reads(reader, text, inUtc)) {
                     ZoneId sent = given.query(TemporalQueries.zone());
-                    ZoneId own = Objects.requireNonNullElse(sent, ZoneEdition.named(zone));
-                    Instant start =
-                            DateParts.instant(reader.formatter().withZone(own).parse(text));
-                    // They differ for an abbreviation, whose clocks never change.
-                    ZonedDateTime time = sent == null || start.equals(inUtc)
-                            ? start.atZone(ZoneEdition.current().of(own))
-                            : inUtc.atZone(ZoneOffset.UTC);
+                    ZonedDateTime time = sent != null
+                            ? reader.inItsZone(text, sent, inUtc)
+                            : DateParts.instant(reader.formatter()
+                                            .withZone(ZoneEdition.named(zone))
+                                            .parse(text))
+                                    .atZone(zone);
                     return roundUp ? endOf(time, given).minusNanos(1) : time.toInstant();
                 }
             }

@@ -31,6 +31,9 @@ class DateReaderTest {
             2024-07-15 12:00 +0800 CST,                2024-07-15T04:00:00Z
             2024-11-03T01:30-05:00[America/New_York],  2024-11-03T06:30:00Z
             2024/01/06 12:00 PM,                       2024-01-06T12:00:00Z
+            2024-07-15 12:00 ET,                       2024-07-15T16:00:00Z
+            2024-07-15 12:00 Central European Time,    2024-07-15T10:00:00Z
+            2024-07-15 12:00 CAT,                      2024-07-15T10:00:00Z
             2024-07-15 12:00 IST,
             2024-07-15 12:00 CST,
             2024-07-15 12:00 Mountain Standard Time,
@@ -41,6 +44,20 @@ class DateReaderTest {
     void aDateIsItsOneInstantOrIsRefused(String text, Instant meant) {
         assertThat(new DateFormats(FORMAT).parse(text)).isEqualTo(Optional.ofNullable(meant));
         assertThat(new DateText(FORMAT, ZoneOffset.UTC).parse(text, false)).isEqualTo(Optional.ofNullable(meant));
+    }
+
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+            2024-07-15 BST,              2024-07-15T23:00:00Z
+            2024-01-15 AEST,             2024-01-15T14:00:00Z
+            2024-03-10 EST,              2024-03-11T05:00:00Z
+            2024-03-10 ET,               2024-03-11T04:00:00Z
+            2024-03-10 America/New_York, 2024-03-11T04:00:00Z
+            2024-03-10 +02:00,           2024-03-10T22:00:00Z
+            """)
+    void aDayEndsByTheClocksThatItNames(String day, Instant next) {
+        assertThat(new DateText("yyyy-MM-dd z", ZoneOffset.UTC).parse(day, true))
+                .contains(next.minusNanos(1));
     }
 
     @Test
