@@ -147,7 +147,14 @@ public final class ClusterNode implements AutoCloseable {
         diskRoom.repeat(DeletedReplicas.PURGE_EVERY, folder.deleted()::purge);
         diskRoom.repeat(DiskRoom.MEASURE_EVERY, () -> catalog.report(DiskRoom.of(folder)));
         metadata = new MetadataService(
-                detours, raft, scheduler, config.rebuildAfter(), config.writeLease(), new SecureRandom(), stored);
+                detours,
+                raft,
+                scheduler,
+                config.rebuildAfter(),
+                config.writeLease(),
+                new SecureRandom(),
+                stored,
+                secondClock);
         knownIndices = new KnownIndices(catalog, scheduler);
         metadata.askThrough(catalog);
         NameInheritance.start(transport, scheduler, catalog);

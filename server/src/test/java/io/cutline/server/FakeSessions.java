@@ -47,6 +47,7 @@ public final class FakeSessions implements Sessions {
     public final AtomicInteger openSessions = new AtomicInteger();
     public final AtomicInteger heldStatements = new AtomicInteger();
     public final AtomicInteger preparations = new AtomicInteger();
+    public volatile String columnName = "n";
     public final AtomicInteger blocked = new AtomicInteger();
     public final AtomicInteger openResults = new AtomicInteger();
     public final AtomicLong rowsMade = new AtomicLong();
@@ -57,7 +58,7 @@ public final class FakeSessions implements Sessions {
         return new FakeSession();
     }
 
-    private record FakePrepared(String text, List<Type> parameterTypes) implements Prepared {
+    private record FakePrepared(String text, String columnName, List<Type> parameterTypes) implements Prepared {
         @Override
         public Optional<List<Column>> columns() {
             if (text.startsWith("echo")) {
@@ -65,7 +66,9 @@ public final class FakeSessions implements Sessions {
                         .map(type -> new Column("p", type))
                         .toList());
             }
-            return text.matches("rows.*|block") ? Optional.of(List.of(new Column("n", Type.BIGINT))) : Optional.empty();
+            return text.matches("rows.*|block")
+                    ? Optional.of(List.of(new Column(columnName, Type.BIGINT)))
+                    : Optional.empty();
         }
 
         @Override
@@ -137,6 +140,7 @@ public final class FakeSessions implements Sessions {
             }
             return new FakePrepared(
                     text,
+                    columnName,
                     declared.stream()
                             .map(type -> type == null ? Type.TEXT : type)
                             .toList());

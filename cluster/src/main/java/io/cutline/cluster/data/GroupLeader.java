@@ -12,6 +12,7 @@ import io.cutline.core.data.Mapping;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.wire.Codec;
 import io.cutline.net.state.LeaderTime;
+import io.cutline.net.state.OtherClocks;
 import io.cutline.raft.LeaderLog;
 import io.cutline.raft.NotAppended;
 import io.cutline.raft.RaftReplica;
@@ -44,6 +45,7 @@ final class GroupLeader {
     private final Timeline timeline;
     private final WriteGate gate;
     private final InstantSource wallClock;
+    private final OtherClocks otherClocks;
 
     private final Scheduler scheduler;
 
@@ -78,7 +80,9 @@ final class GroupLeader {
             Timeline timeline,
             WriteGate gate,
             Scheduler scheduler,
-            InstantSource wallClock) {
+            InstantSource wallClock,
+            OtherClocks otherClocks) {
+        this.otherClocks = otherClocks;
         this.raft = raft;
         this.machine = machine;
         this.timeline = timeline;
@@ -99,7 +103,7 @@ final class GroupLeader {
     }
 
     private LeaderTime now(long term) {
-        return new LeaderTime(term, scheduler.nanoTime());
+        return new LeaderTime(term, otherClocks.withLosses(scheduler.nanoTime()));
     }
 
     boolean isShortOfSpace() {
@@ -159,7 +163,9 @@ final class GroupLeader {
                 raft,
                 early,
                 late,
-                term -> undecided.anyOverdueBetween(new LeaderTime(term, early), new LeaderTime(term, late)));
+                term -> undecided.anyOverdueBetween(
+                        new LeaderTime(term, otherClocks.withLosses(early) - otherClocks.summedLossSince(early)),
+                        new LeaderTime(term, otherClocks.withLosses(late))));
     }
 
     private CompletableFuture<Reply> read(

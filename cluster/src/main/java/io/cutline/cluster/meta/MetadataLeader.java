@@ -14,6 +14,7 @@ import io.cutline.net.state.GroupChange;
 import io.cutline.net.state.Holder;
 import io.cutline.net.state.LeaderTime;
 import io.cutline.net.state.NodeInfo;
+import io.cutline.net.state.OtherClocks;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -60,6 +61,7 @@ final class MetadataLeader {
     private final Continuity continuity;
     private final Heartbeats heartbeats;
     private final Grants grants;
+    private final OtherClocks otherClocks;
     private final StalledIndices stalledIndices;
     private final Unrest unrest = new Unrest();
     private final StateHistory stateHistory = new StateHistory();
@@ -91,7 +93,9 @@ final class MetadataLeader {
             Absences absences,
             Duration writeLease,
             RandomGenerator random,
-            StateKeeper keeper) {
+            StateKeeper keeper,
+            OtherClocks otherClocks) {
+        this.otherClocks = otherClocks;
         this.replica = replica;
         this.term = term;
         this.scheduler = scheduler;
@@ -162,7 +166,7 @@ final class MetadataLeader {
     }
 
     private LeaderTime time() {
-        return new LeaderTime(reign, scheduler.nanoTime());
+        return new LeaderTime(reign, otherClocks.withLosses(scheduler.nanoTime()));
     }
 
     /** The metadata may have halted while a call was held. A node that stored that state would be a witness against the true history. */

@@ -8,6 +8,7 @@ import io.cutline.net.state.Doubt;
 import io.cutline.net.state.GroupInfo;
 import io.cutline.net.state.IndexInfo;
 import io.cutline.net.state.MetadataBlob;
+import io.cutline.net.state.OtherClocks;
 import io.cutline.raft.RaftHost;
 import io.cutline.raft.Replica;
 import java.io.IOException;
@@ -34,6 +35,7 @@ public final class MetadataService implements MetadataBlob {
     private final Duration writeLease;
     private final RandomGenerator random;
     private final StateKeeper keeper;
+    private final OtherClocks otherClocks;
     private final Throng throng = new Throng();
     private final Absences absences = new Absences();
     private volatile boolean halted;
@@ -49,7 +51,7 @@ public final class MetadataService implements MetadataBlob {
             Duration rebuildAfter,
             Duration writeLease,
             RandomGenerator random) {
-        this(transport, host, scheduler, rebuildAfter, writeLease, random, StateKeeper.NONE);
+        this(transport, host, scheduler, rebuildAfter, writeLease, random, StateKeeper.NONE, OtherClocks.NONE);
     }
 
     /** @param writeLease the length of those that it grants. It must be the same on every voter */
@@ -60,12 +62,14 @@ public final class MetadataService implements MetadataBlob {
             Duration rebuildAfter,
             Duration writeLease,
             RandomGenerator random,
-            StateKeeper keeper) {
+            StateKeeper keeper,
+            OtherClocks otherClocks) {
         if (writeLease.compareTo(Lease.LENGTH) < 0) {
             throw new IllegalArgumentException(
                     "a write lease must outlast the lease on queries, which " + writeLease + " does not");
         }
         this.keeper = keeper;
+        this.otherClocks = otherClocks;
         this.host = host;
         this.writeLease = writeLease;
         this.scheduler = scheduler;
@@ -168,8 +172,8 @@ public final class MetadataService implements MetadataBlob {
         if (leader.isEmpty()) {
             replica.ifPresent(open -> open.leadingTerm().ifPresent(term -> {
                 LOG.info("Leading the metadata in term {}", term);
-                leader = Optional.of(
-                        new MetadataLeader(open, term, scheduler, rebuildAfter, absences, writeLease, random, keeper));
+                leader = Optional.of(new MetadataLeader(
+                        open, term, scheduler, rebuildAfter, absences, writeLease, random, keeper, otherClocks));
             }));
         }
         return leader;

@@ -14,6 +14,7 @@ import io.cutline.core.memory.Turns;
 import io.cutline.core.rpc.ThreadScheduler;
 import io.cutline.core.wire.Codec;
 import io.cutline.net.state.GroupInfo;
+import io.cutline.net.state.OtherClocks;
 import io.cutline.raft.LeaderLog;
 import io.cutline.raft.NotAppended;
 import io.cutline.raft.RaftReplica;
@@ -197,7 +198,8 @@ class GroupCopyTest {
                     timeline,
                     new WriteGate(folder, underWay),
                     scheduler,
-                    InstantSource.system());
+                    InstantSource.system(),
+                    OtherClocks.NONE);
             Function<Integer, CompletableFuture<GroupCalls.Reply>> send = size -> leader.answer(new GroupCalls.Request(
                     GROUP.id(),
                     1,
@@ -274,7 +276,8 @@ class GroupCopyTest {
                 timeline,
                 new WriteGate(folder),
                 scheduler,
-                InstantSource.system());
+                InstantSource.system(),
+                OtherClocks.NONE);
         GroupCalls.Request request = new GroupCalls.Request(
                 GROUP.id(),
                 1,
@@ -294,7 +297,8 @@ class GroupCopyTest {
                 timeline,
                 new WriteGate(folder),
                 scheduler,
-                InstantSource.system());
+                InstantSource.system(),
+                OtherClocks.NONE);
         Mapping.Field number = NUMBERED.fields().getFirst();
         Mapping.Field a = new Mapping.Field("a", FieldType.LONG);
         Mapping.Field b = new Mapping.Field("b", FieldType.LONG);

@@ -148,6 +148,25 @@ class ResendSimulationTest {
     }
 
     @Test
+    void aLeaderWhoseClockStoodStillTakesNoFailedWrite() {
+        Story story = new Story(1, false, List.of());
+        story.write(story.documents, List.of("first"));
+        story.sim.run(Duration.ofSeconds(2));
+        SimNode leader = story.sim.node("n0").orElseThrow();
+        story.sim.network().slowDown("client", Duration.ofSeconds(26));
+        leader.clock().runAt(0);
+        story.write(story.documents, List.of("failed"));
+        story.sim.run(Duration.ofSeconds(25));
+        assertThat(story.answers.get("failed")).isCompletedWithValueMatching(WriteResult.Failed.class::isInstance);
+
+        leader.clock().runAt(1);
+        story.lostNanos = Duration.ofSeconds(25).toNanos();
+        story.sim.run(Duration.ofSeconds(30));
+
+        assertThat(story.shards.get("n0").get(0).ids()).containsExactly("first");
+    }
+
+    @Test
     void aWriteThatAPauseHasOutlastedFailsAsSoonAsItsLeaderTellsTheTime() {
         Story story = new Story(1, false, List.of());
         story.write(story.documents, List.of("first"));
@@ -321,6 +340,7 @@ class ResendSimulationTest {
 
         private boolean someHangUp;
         private Instant wallTime = Instant.EPOCH;
+        long lostNanos;
         private CompletableFuture<Void> disk = CompletableFuture.completedFuture(null);
         private final long seed;
         private final boolean restarts;
@@ -518,7 +538,8 @@ class ResendSimulationTest {
                         GroupMemory.in(MemoryPool.withLimits(Map.of())));
                 machines.put(name, machine);
                 Led led = new Led(node, machine);
-                GroupLeader leader = new GroupLeader(led, machine, timeline, new WriteGate(data), node, () -> wallTime);
+                GroupLeader leader = new GroupLeader(
+                        led, machine, timeline, new WriteGate(data), node, () -> wallTime, _ -> lostNanos);
                 leaders.put(name, leader);
                 documentsOn(node);
                 node.serve(GroupCalls.STATUS, (_, _) -> CompletableFuture.completedFuture(leader.leading()));

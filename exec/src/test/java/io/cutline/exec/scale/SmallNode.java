@@ -78,7 +78,14 @@ final class SmallNode implements Catalog {
         CallingRaft raft = new CallingRaft(process, health, sim.random(), machine.disks, cluster.raftHosts);
         // The model of Raft cannot move a replica, so none is rebuilt.
         metadata = new MetadataService(
-                detours, raft, process, Duration.ofHours(1), NodeConfig.WRITE_LEASE, sim.random(), StateKeeper.NONE);
+                detours,
+                raft,
+                process,
+                Duration.ofHours(1),
+                NodeConfig.WRITE_LEASE,
+                sim.random(),
+                StateKeeper.NONE,
+                OtherClocks.NONE);
         if (cluster.voters.isOn(self.name())) {
             try {
                 metadata.open(cluster.folder, cluster.voters, _ -> {});

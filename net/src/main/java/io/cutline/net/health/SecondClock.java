@@ -77,6 +77,12 @@ public final class SecondClock implements OtherClocks {
         return Math.max(byPeers.since(nanos), byWall.since(nanos));
     }
 
+    @Override
+    public long summedLossSince(long nanos) {
+        readWallClock();
+        return byPeers.since(nanos) + byWall.since(nanos);
+    }
+
     private void readWallClock() {
         long beforeNanos = scheduler.nanoTime();
         long wallNanos = TimeUnit.MILLISECONDS.toNanos(wallClock.millis());

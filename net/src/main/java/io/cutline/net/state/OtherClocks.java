@@ -14,6 +14,16 @@ public interface OtherClocks {
     /** How much more time may have passed since this reading of {@code BootClock} than that shows, as far as is known. Never waits. */
     long lostNanosSince(long nanos);
 
+    /** The same, but a loss counts once for each kind of clock that has shown it. So every new loss adds to this in full. */
+    default long summedLossSince(long nanos) {
+        return lostNanosSince(nanos);
+    }
+
+    /** A reading of {@code BootClock}, on a clock that has made up for every stop that is known by now. */
+    default long withLosses(long nanos) {
+        return nanos + summedLossSince(Long.MIN_VALUE);
+    }
+
     /** Begins to find out whether all is known. Call it before reading an age or a lease, and ask for the outcome before anyone is told. */
     default Check check() {
         return Check.NONE;

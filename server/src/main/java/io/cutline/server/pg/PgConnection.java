@@ -40,20 +40,16 @@ final class PgConnection {
     private final Output out;
     private final Statements statements;
     private final Portals portals;
+    private final Descriptions told = new Descriptions();
     private Map<String, String> reported = Map.of();
     private State state = State.BUSY;
 
     /** Whether the last Parse has been followed only by a Bind of its statement, so that the client cannot know the columns. */
     private boolean undescribed;
 
-    private record Parse(String name, List<Optional<PgType>> declared) {}
-
-    private Parse lastParse = new Parse("", List.of());
-
-    /** Whether the last Parse's statement has been described, and nothing but a Flush has followed. */
-    private boolean justDescribed;
-
+    private String lastParsed = "";
     private char lastType;
+    private boolean describedSinceParse;
 
     /** Whether BindComplete waits for the next message, since only a run shows whether a statement's columns still hold. */
     private boolean binding;
@@ -120,7 +116,6 @@ final class PgConnection {
                 describeAtLast();
             }
             undescribed &= type == 'B' || type == 'D';
-            justDescribed &= type == 'H' || type == 'P';
             switch (type) {
                 case 'Q' -> query(message.lastString());
                 case 'P' -> parse(message);
@@ -144,7 +139,6 @@ final class PgConnection {
             completeBind();
             toDescribe = Optional.empty();
             undescribed = false;
-            justDescribed = false;
             fail(CutlineException.of(e));
             state = isSimple(type) ? State.BUSY : State.SKIPPING;
         }
@@ -187,17 +181,10 @@ final class PgConnection {
             declared.add(PgType.declared(message.int32()));
         }
         message.requireEnd();
-        Parse parse = new Parse(name, declared);
-        // asyncpg parses its unnamed statement twice, and reads the rows by the first description. So that must hold.
-        if (!(justDescribed
-                && name.isEmpty()
-                && parse.equals(lastParse)
-                && statements.get(name).sql().equals(sql))) {
-            statements.prepare(name, sql, declared);
-            undescribed = true;
-        }
-        justDescribed = false;
-        lastParse = parse;
+        statements.prepare(name, sql, declared);
+        undescribed = true;
+        describedSinceParse = false;
+        lastParsed = name;
         out.signal(Signal.PARSE_COMPLETE);
     }
 
@@ -205,8 +192,7 @@ final class PgConnection {
         String name = message.string();
         String statementName = message.string();
         Statement statement = statements.use(statementName);
-        undescribed &=
-                statementName.equals(lastParse.name()) && statement.prepared().isQuery();
+        undescribed &= statementName.equals(lastParsed) && statement.prepared().isQuery();
         sql = statement.sql();
         List<Object> values =
                 portals.charging(charge -> Parameters.read(message, statement, session.timeZone(), charge));
@@ -259,7 +245,10 @@ final class PgConnection {
 
     /** The portal that is about to run, once any description that waits has been sent. */
     private Portal described(String name) {
-        if (toDescribe.isPresent() && name.isEmpty()) {
+        if (!describedSinceParse
+                && portals.get(name).statement().filter(told::contradict).isPresent()) {
+            throw new ResultTypeChanged();
+        } else if (toDescribe.isPresent() && name.isEmpty()) {
             start(toDescribe.get(), true);
         } else if (binding && name.isEmpty()) {
             sql = portals.get(name).statement().orElseThrow().sql();
@@ -276,11 +265,13 @@ final class PgConnection {
     }
 
     private void describe(Portal portal) {
+        portal.statement().ifPresent(told::renew);
         describeRows(portal.statement().map(this::columnsOf).orElseGet(portal::columns), portal.formats());
     }
 
     private void describe(char kind, String name) {
         boolean canWait = undescribed && name.isEmpty() && lastType == 'B';
+        describedSinceParse = true;
         undescribed = false;
         if (isPortal(kind) && canWait) {
             toDescribe = Optional.of(portals.get(name));
@@ -288,7 +279,11 @@ final class PgConnection {
             describe(portals.get(name));
         } else {
             Statement statement = statements.get(name);
-            justDescribed = name.equals(lastParse.name());
+            if (name.isEmpty()) {
+                told.add(statement);
+            } else {
+                told.renew(statement);
+            }
             out.parameterDescription(statement.wireTypes());
             describeRows(columnsOf(statement), Formats.TEXT);
         }

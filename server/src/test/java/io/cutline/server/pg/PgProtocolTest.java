@@ -63,16 +63,22 @@ class PgProtocolTest {
     }
 
     @Test
-    void aStatementThatIsParsedAgainRightAfterItsDescriptionIsHeldToThat() throws IOException {
-        client.send('P', "", "rows 1", (short) 0).send('D', 'S', "").send('H');
-        assertThat(client.parseAndBind("", "rows 1").send('E', "", 0).sync()).endsWith("D(0) C(SELECT 1) Z(I)");
-        assertThat(sessions.preparations).hasValue(1);
+    void aStatementThatIsParsedAgainIsHeldToItsLastDescription() throws IOException {
+        client.send('P', "", "rows 1", (short) 0).send('D', 'S', "").sync();
+        assertThat(client.parseAndBind("", "rows 1").send('E', "", 0).sync()).contains("D(0)");
 
-        client.send('D', 'S', "").send('H');
-        assertThat(client.parseAndBind("", "rows 2").send('E', "", 0).sync()).endsWith("C(SELECT 2) Z(I)");
-        client.send('D', 'S', "").sync();
-        client.parseAndBind("", "rows 2").sync();
-        assertThat(sessions.preparations).hasValue(3);
+        sessions.columnName = "other";
+
+        assertThat(client.parseAndBind("", "rows 2").send('E', "", 0).sync()).contains("D(1)");
+        assertThat(client.parseAndBind("", "rows 1").send('E', "", 0).sync())
+                .contains("0A000")
+                .doesNotContain("D(0)");
+        assertThat(client.parseAndBind("", "rows 1")
+                        .send('D', 'P', "")
+                        .send('E', "", 0)
+                        .sync())
+                .contains("T D(0)");
+        assertThat(client.parseAndBind("", "rows 1").send('E', "", 0).sync()).contains("D(0)");
     }
 
     @Test
