@@ -113,7 +113,8 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
         try {
             RaftReplica raft =
                     raftHost.open(group.id(), ReplicaFolder.logIn(folder, group), group.members(), machine, failed);
-            GroupLeader leader = new GroupLeader(raft, machine, timeline, gate, holds, wallClock);
+            GroupLeader leader =
+                    new GroupLeader(raft, machine, timeline, gate, holds, wallClock, catalog.otherClocks());
             GroupReplica replica = new GroupReplica(
                     index,
                     machine,

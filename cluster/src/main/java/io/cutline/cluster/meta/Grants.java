@@ -5,6 +5,7 @@ import io.cutline.net.state.Deletion;
 import io.cutline.net.state.Fences;
 import io.cutline.net.state.GroupInfo;
 import io.cutline.net.state.Holder;
+import io.cutline.net.state.OtherClocks;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -39,6 +40,7 @@ final class Grants {
 
     private final Duration writeLease;
     private final LongUnaryOperator awake;
+    private final OtherClocks otherClocks;
     private final long termBeganNanos;
     private final Map<Holder, Heard> heard = new HashMap<>();
     private final Map<Holder, Long> grantedNanos = new HashMap<>();
@@ -48,7 +50,8 @@ final class Grants {
     private OptionalLong confirmedNanos = OptionalLong.empty();
 
     /** @param awake turns a reading of this node's clock into one without its leaps, since a jump here ends no lease elsewhere */
-    Grants(Duration writeLease, long nowNanos, LongUnaryOperator awake) {
+    Grants(Duration writeLease, long nowNanos, LongUnaryOperator awake, OtherClocks otherClocks) {
+        this.otherClocks = otherClocks;
         this.awake = awake;
         this.writeLease = writeLease;
         termBeganNanos = nowNanos;
@@ -61,8 +64,13 @@ final class Grants {
 
     boolean wasLatelyConfirmed(long nowNanos) {
         return confirmedNanos.isPresent()
-                && nowNanos - confirmedNanos.getAsLong()
-                        <= Lease.LENGTH.dividedBy(2).toNanos();
+                && unconfirmedAt(nowNanos) <= Lease.LENGTH.dividedBy(2).toNanos();
+    }
+
+    /** A later leader may have been elected while this node's clock stood still. */
+    private long unconfirmedAt(long nanos) {
+        long since = confirmedNanos.orElseThrow();
+        return nanos - since + otherClocks.lostNanosSince(since);
     }
 
     void asked(Holder holder, long version, Set<UUID> closed) {
@@ -84,7 +92,7 @@ final class Grants {
             // A dead process's late poll may get it listed. It then stands for its successor's lease.
             return Grant.NONE;
         }
-        long unconfirmedNanos = askedNanos - confirmedNanos.getAsLong();
+        long unconfirmedNanos = unconfirmedAt(askedNanos);
         return new Grant(shortened(Lease.LENGTH, unconfirmedNanos), shortened(writeLease, unconfirmedNanos));
     }
 

@@ -108,7 +108,7 @@ final class MetadataLeader {
         reign = random.nextLong(1, Long.MAX_VALUE);
         continuity = new Continuity(replica, term, keeper, lastTickNanos);
         heartbeats = new Heartbeats(lastTickNanos);
-        grants = new Grants(writeLease, lastTickNanos, scheduler.awakeClock()::at);
+        grants = new Grants(writeLease, lastTickNanos, scheduler.awakeClock()::at, otherClocks);
         stalledIndices = new StalledIndices(random);
         confirmAtNanos = lastTickNanos;
         answersLeft = answersPerTick();

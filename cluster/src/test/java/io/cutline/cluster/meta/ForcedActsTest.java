@@ -18,6 +18,7 @@ import io.cutline.net.state.IndexInfo;
 import io.cutline.net.state.IndexSettings;
 import io.cutline.net.state.LastServed;
 import io.cutline.net.state.NodeInfo;
+import io.cutline.net.state.OtherClocks;
 import io.cutline.net.state.Role;
 import io.cutline.net.state.User;
 import java.time.Duration;
@@ -41,7 +42,7 @@ class ForcedActsTest {
     private static final long BEFORE_THE_LAPSE = NodeConfig.WRITE_LEASE.toNanos();
     private static final long AFTER_THE_LAPSE = Duration.ofSeconds(64).toNanos();
 
-    private final Grants grants = new Grants(NodeConfig.WRITE_LEASE, 0, nanos -> nanos);
+    private final Grants grants = new Grants(NodeConfig.WRITE_LEASE, 0, nanos -> nanos, OtherClocks.NONE);
     private ClusterState state =
             new ClusterState(1, Map.of("a", up("a"), "b", up("b"), "c", up("c")), Map.of("t", INDEX));
 
@@ -210,5 +211,18 @@ class ForcedActsTest {
 
     private static NodeInfo at(String name, String site) {
         return new NodeInfo(name, name + "." + site + ":9300", "", "", "", true, false);
+    }
+
+    @Test
+    void aLeaderWhoseClockStoodStillGrantsNothingUntilItIsConfirmedAgain() {
+        long lostNanos = NodeConfig.WRITE_LEASE.toNanos();
+        Grants woken = new Grants(NodeConfig.WRITE_LEASE, 0, nanos -> nanos, since -> since <= 5 ? lostNanos : 0);
+        Holder holder = Holder.of(state.nodes().get("a"));
+        woken.confirmed(1);
+
+        assertThat(woken.grant(holder, 10, state)).isEqualTo(Grants.Grant.NONE);
+        assertThat(woken.wasLatelyConfirmed(10)).isFalse();
+        woken.confirmed(20);
+        assertThat(woken.grant(holder, 20, state).queries()).isEqualTo(Lease.LENGTH);
     }
 }

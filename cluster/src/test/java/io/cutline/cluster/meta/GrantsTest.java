@@ -7,6 +7,7 @@ import io.cutline.net.state.ClusterState;
 import io.cutline.net.state.Deletion;
 import io.cutline.net.state.Holder;
 import io.cutline.net.state.NodeInfo;
+import io.cutline.net.state.OtherClocks;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +22,7 @@ class GrantsTest {
     void aDeletionWaitsForTheLeaseOfANodeThatWasReplaced() {
         NodeInfo first = new NodeInfo("a", "old:9300", "", "", "", true, false);
         NodeInfo second = new NodeInfo("a", "new:9300", "", "", "", true, false);
-        Grants grants = new Grants(NodeConfig.WRITE_LEASE, 0, nanos -> nanos);
+        Grants grants = new Grants(NodeConfig.WRITE_LEASE, 0, nanos -> nanos, OtherClocks.NONE);
         grants.asked(Holder.of(second), 1, Set.of(DELETION.index()));
 
         assertThat(grants.due(listing(second), 0)).isPresent();
