@@ -138,7 +138,10 @@ public final class ColdStart {
                     .sum();
         }
         double pace = (double) cpuSinceQueueNanos / Math.max(1, nowNanos - queuedNanos.orElseThrow());
-        boolean bearable = workNanos <= Math.max(cores, pace) * BACKLOG_NANOS * (getsFaster ? SPEEDUP_TO_COME : 1);
+        // Writes and other processes may take most of the cores. But while queries are new, few have ended to show a
+        // pace.
+        double leastPace = ends == null || getsFaster ? cores : cores / 4.0;
+        boolean bearable = workNanos <= Math.max(leastPace, pace) * BACKLOG_NANOS * (getsFaster ? SPEEDUP_TO_COME : 1);
         if (!bearable) {
             floodNanos.put(ticket.shape, ownNanos);
         }

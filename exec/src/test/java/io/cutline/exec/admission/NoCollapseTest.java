@@ -194,6 +194,23 @@ class NoCollapseTest {
         });
     }
 
+    /** Its queries have had one core of its four. */
+    @Test
+    void aBacklogOfKnownQueriesIsWeighedByThePaceThatTheyHaveReallyKept() {
+        long second = ofSeconds(1).toNanos();
+        ColdStart cold = ColdStart.ofFreshNode();
+        Lane lane = new Lane(new Window(4, Duration.ZERO));
+        Supplier<Ticket> heavy = () -> new Ticket(null, 9, second, 0);
+        cold.noteEnd(heavy.get(), 0);
+        cold.noteQueue(0, 20 * second);
+        cold.noteEnd(heavy.get(), 21 * second);
+        cold.noteEnd(heavy.get(), 22 * second);
+        while (cold.bears(heavy.get(), List.of(lane), 4, 22 * second)) {
+            lane.running.add(heavy.get());
+        }
+        assertThat(lane.running).hasSize(7);
+    }
+
     private static SimulatedLoad floodAfter(Duration calm, SimulatedLoad load, int cpuMillis) {
         List<Kind> heavy = List.of(new Kind(9, 1, cpuMillis));
         load.local = true;
