@@ -2,8 +2,8 @@
 import gc, json, select, socket, time
 PATIENCE, CLIENTS = 10, 32
 
-def offer(addresses, rate, seconds, tag):
-    """A closed loop of 32 clients if rate is None, else an open one, in which a request's time counts from when it was due.
+def offer(addresses, rate, seconds, tag, clients=CLIENTS):
+    """A closed loop of so many clients if rate is None, else an open one, in which a request's time counts from when it was due.
     For each request: start, end, whether it was served, status, (its document's id, that one's status)."""
     gc.disable(); poll, idle, busy, results, sent, began = select.epoll(), {address: [] for address in addresses}, {}, [], 0, time.monotonic()
     def begin(id, address, due):
@@ -32,7 +32,7 @@ def offer(addresses, rate, seconds, tag):
         for file, _ in poll.poll(.002, 1 << 15): step(*busy[file])
         now = time.monotonic() - began
         while busy and (oldest := next(iter(busy.values())))[1]["due"] < now - PATIENCE: end(oldest[0], "TimeoutError")
-        for _ in range(int(rate * min(now, seconds)) - sent if rate else (CLIENTS - len(busy)) * (now < seconds)):
+        for _ in range(int(rate * min(now, seconds)) - sent if rate else (clients - len(busy)) * (now < seconds)):
             begin(f"{tag}{sent}", addresses[sent % len(addresses)], sent / rate if rate else now); sent += 1
     for s in sum(idle.values(), []): s.close()
     return results

@@ -52,8 +52,8 @@ With paced writers it served 28 bulks a second of a capacity of 56. Someone who 
 **It is not the pauses.** The cores were no more idle in the flood than before it, and 00d821c, which had none, also served 61%. A run passes when its capacity happens to be measured low.
 In the flood, merges and the collector take about 0.9 cores more than while the capacity is measured, and refusals take more besides.
 
-**One cause was ours.** Since every index has a say, each refused bulk had all its action lines parsed, and its documents copied. `BulkParser.skim` now counts a bulk's bytes by index first, and parses only the lines that differ from the one before in more than their id. A model's review later found that bulks which are applied in slices skipped this. They are skimmed too, if the body is all in memory (`BulkEndpointTest.aBulkIsRefusedWithoutBeingParsed`). One that is partly on disk is still parsed once before it is refused.
-A case in `BulkEndpointTest` failed without it. It costs one more pass over each bulk of 16 KB or more. A bulk whose lines change their action or index more than 15 times is still parsed before it is refused.
+**One cause was ours.** Since every index has a say, each refused bulk had all its action lines parsed, and its documents copied. `BulkParser.skim` now counts a bulk's bytes by index first, and parses only the lines that differ from the one before in more than their id. A model's review later found that bulks which are applied in slices skipped this. `BulkSkimmer` now reads any body as a stream, from disk too (`BulkEndpointTest.aBulkIsRefusedWithoutBeingParsed`).
+A case in `BulkEndpointTest` failed without it. It costs one more pass over each bulk of 16 KB or more. A bulk whose action lines have over 16 shapes, as with a version in each, is still parsed before it is refused.
 
 **The pacing was attacked too.** Loading 1.2 million rows into one node took 19.3 s against 19.2 s at f5f98ea, and into one shard 24.9 s against 24.4 s. Tiny flushes could make flushing look slow, but beside 200 shards that
 were written a little it took 23.7 s against 23.1 s, and their slowest bulk 0.1 s. A pause is bounded and waits for nothing, so by reading it cannot deadlock.
@@ -84,7 +84,42 @@ The case in `WriteFloodTest` that was expected to fail now passes. This part was
 
 **The cost.** At an ordinary rate of single writes the four loops took 0.17 cores on three nodes, where one each had taken 0.11. No format or protocol changed.
 
-## What is left
+## The window and the lobby again (K47, K48)
+
+Each has a test that failed before.
+
+| cause | fix | test |
+| --- | --- | --- |
+| Where any write takes over 0.7 s, the window shrank with every answer. In simulation a flood was served at 40% with 0.8 s, and at 8% with 1.7 s. | A group may have one and a half times what a lone write took, up to 2 s. Both then get over 90%. | `WriteFloodTest.aFloodOfGroupsThatAreSlow…` |
+| Single writes were refused only from 1,024 on, which on a slow node is ten seconds of work. | 256 are enough once a group has steadily been sent over twice what it answers. | `aFloodOfSingleWritesToASlowGroup…` |
+| A starved node started a thread for each waiting connection, 1,400 in all. Hundreds were runnable or queued at locks, where nothing could refuse them, and starved the threads that save writes. | While writes queue in the lobby and threads start slowly, it starts only a few each tenth of a second. | `LobbyTest.whileWritesQueue…` |
+
+**What failed.** To begin at 256 whenever the backlog was four windows got ordinary writes refused in `ResendSimulationTest`. The rule for single writes alone left p99 at 9.8 s. Holding threads back only after the first refusal gave 4.1 s, and from the first queue on 2.5 s.
+We also let the queue run dry now and then, to measure a lone write during a flood. It did not find the collapse in simulation. And by reasoning each node would measure the others' queues, so that all would outbid one another.
+
+**Cost.** Writes to slow groups wait up to 2 s in a flood. A node that joins a flood late may take another's queue for such slowness. On a starved node, a new connection beside a flood of writes may wait up to 2 s for a thread.
+
+## Tests that measured too low (K73, K74)
+
+Every flood measured its capacity once, on nodes that were still compiling. `mixed_bulks_collapse_writes.py` found 57 bulks a second where there were 193, and `flood_of_new_connections.py` 131 writes where there were 2,000.
+They now measure again afterwards, and flood again while that finds more (`repro/capacity.py`, and `Flood` in the harness). The first flood is as it was, and every one must pass. `promise_check.py` still measures once.
+
+At the true capacity `mixed_bulks_collapse_writes.py` failed, at 52%, with most of a core idle. Its client had fallen behind: at that rate on colder nodes its loop took up to 4.2 s a turn, and up to half its bulks timed out.
+With a lighter client, the same requests on equally cold nodes were all answered. That fits a script which failed only when it had measured high, or shared its cores.
+
+## Runs with these fixes
+
+Three untrained nodes and the client on four cores of a very busy machine. Each is one run.
+
+| | before | after |
+| --- | --- | --- |
+| `flood_of_new_connections.py` | p99 9.3 and 10 s; 27 and 3,028 timeouts | p99 2.5 and 3.4 s; none |
+| the same with `full`: twice the true capacity | | 104% and 74% in the later rounds, p99 2.7 s. That is just under 70% of what it measured last |
+
+Cold nodes with two thirds of a core each cannot even refuse 4,000 requests a second: p99 was 10 s. Warm ones can. Only cheaper requests would mend that.
+Groups that all become slow during a flood still get a small window (`WriteFloodTest.expectedToFail…`), and so do those that take 2 s for any write.
+
+## What was left before that
 
 **Seed 802 is still unexplained.** Its flood alone, on four cores and a much later build, was served at 68 bulks a second of a capacity of 64, so it offered under half as much as the first time.
 One guess fits the figures. `WriteWindow` keeps under way what was answered in the last 0.7 s, so it shrinks to its floor of 16 bulks whenever they take longer for a reason other than their number. Three nodes at that floor and 1.7 s a bulk serve 28 a second. That was not staged.

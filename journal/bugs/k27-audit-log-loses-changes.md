@@ -12,4 +12,5 @@
 
 **Cost.** A change is written twice, and each user may fill twenty files.
 
-**Left.** A user can push out its own changes by 160 MB of successful ones. Lines that wait are lost if the node ends before its disk takes them.
+**Left.** A user can push out its own changes by 160 MB of successful ones. No fix is possible within the promises: the log has a bounded size, it may fail no request, and a user may make any number of changes.
+Any rule for which lines go can be played by one who knows it. Only collecting the files keeps all. Lines that wait are lost if the node ends before its disk takes them.

@@ -6,8 +6,8 @@ Found by [half an hour at full load](long-run-was-void.md#the-second-try).
 
 **Cause.** `WriteWindow` leaves out a group that has stopped. With its first answer the group counted again, with up to 20 s of writes under way and a window of one answer. That looked like a flood.
 
-**Fix.** What is under way when a stopped group answers again does not count. That allowance shrinks by half of each answer, and is never more than is under way. A group that is merely slow gets no second one before the first has gone.
+**Fix.** What is under way when a stopped group answers again does not count. That allowance shrinks by a sixteenth of each answer, or by half while writes are refused, and is never more than is under way. A group that is merely slow gets no second one before the first has gone.
 
 **Tests.** `WriteFloodTest.whatAPartitionHasGathered…` had 42 and 233 refusals without the fix. `aFloodThatFollowsAPartition…` guards the other side. The script says `ok`. The half hour was not run again.
 
-**Cost.** A flood that follows a stall keeps its long queue for up to twice as long. Above about half of a group's capacity, a backlog shrinks more slowly than its allowance, and some writes still get 429 until it has gone.
+**Cost.** A flood that follows a stall keeps its long queue for up to twice as long. At first it always shrank by half, so above half of a group's capacity some writes got 429 until the backlog had gone (`aBacklogThatShrinksOnlySlowly…`). That now takes over nine tenths.

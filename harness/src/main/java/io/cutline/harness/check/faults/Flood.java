@@ -13,6 +13,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.DoubleAdder;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 
 /** Finds how many requests of one kind the cluster can serve, and then offers it several times as many. */
@@ -22,6 +23,11 @@ final class Flood {
 
     private static final int TIMES_CAPACITY = 4;
     private static final int CLIENTS_PER_CORE = 4;
+    private static final int MOST_ROUNDS = 3;
+
+    /** By how much two measurements of one capacity may differ. */
+    private static final double NOISE = 1.15;
+
     private static final Duration WARM_UP = Duration.ofSeconds(8);
     private static final Duration MEASURED = Duration.ofSeconds(6);
 
@@ -35,9 +41,31 @@ final class Flood {
         this.request = request;
     }
 
+    /**
+     * Nodes get faster as they warm up, and a flood that follows a low measurement proves little. So it measures again afterwards, and
+     * while that finds more, floods again.
+     *
+     * @param note is given every flood, and returns when the cluster should be well again
+     */
+    void untilMeasuredRight(Event.Excess of, Runnable spell, Consumer<Event.Flood> note) {
+        double capacity = capacity();
+        for (int round = 0; round < MOST_ROUNDS; round++) {
+            Event.Flood flood = during(of, capacity, spell);
+            note.accept(flood);
+            capacity = Math.max(capacity(), flood.rate());
+            if (capacity <= NOISE * flood.capacity()) {
+                return;
+            }
+        }
+        note.accept(during(of, capacity, spell));
+    }
+
     /** The loop is open, and lasts as long as the spell. Returns once every request has ended. */
     Event.Flood during(Event.Excess of, Runnable spell) {
-        double capacity = capacity();
+        return during(of, capacity(), spell);
+    }
+
+    private Event.Flood during(Event.Excess of, double capacity, Runnable spell) {
         double gap = TimeUnit.SECONDS.toNanos(1) / (capacity * TIMES_CAPACITY);
         List<CompletableFuture<Event.Reply>> replies = new ArrayList<>();
         long from = notebook.now();

@@ -18,13 +18,15 @@ record Overloads(Rig rig, Notebook notebook, Duration length) {
 
     void floodWithQueries() {
         List<Integer> all = IntStream.range(0, cluster().nodes().size()).boxed().toList();
-        note(new QueryFlood(cluster(), notebook).through(all, () -> notebook.sleep(length)));
+        new QueryFlood(cluster(), notebook)
+                .through(all)
+                .untilMeasuredRight(Event.Excess.QUERIES, () -> notebook.sleep(length), this::note);
         Recovery.awaitAndDelete(cluster().nodes(), 0, QueryFlood.INDEX);
     }
 
     void floodWithWrites() {
         var flood = new WriteFlood(cluster(), notebook);
-        note(flood.during(() -> notebook.sleep(length)));
+        flood.during(() -> notebook.sleep(length), this::note);
         Recovery.await(cluster().nodes(), List.of(WriteFlood.INDEX));
         flood.lookForMarkers();
         cluster().rest(0).delete("/" + WriteFlood.INDEX).require();
@@ -32,7 +34,7 @@ record Overloads(Rig rig, Notebook notebook, Duration length) {
 
     /** The flood ends only when the victim has its replicas back. Its rate is not judged, since a node is missing. */
     void wipeDuringFlood(int victim, List<Integer> others) {
-        new QueryFlood(cluster(), notebook).through(others, () -> {
+        new QueryFlood(cluster(), notebook).through(others).during(Event.Excess.QUERIES, () -> {
             cluster().kill(victim);
             cluster().wipeDisk(victim);
             cluster().startNode(victim);

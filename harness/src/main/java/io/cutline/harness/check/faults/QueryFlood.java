@@ -49,9 +49,8 @@ final class QueryFlood {
         }
     }
 
-    Event.Flood through(List<Integer> nodes, Runnable spell) {
-        return new Flood(notebook, number -> ask(nodes.get(number % nodes.size()), number % REMAINDERS))
-                .during(Event.Excess.QUERIES, spell);
+    Flood through(List<Integer> nodes) {
+        return new Flood(notebook, number -> ask(nodes.get(number % nodes.size()), number % REMAINDERS));
     }
 
     private Event.Reply ask(int node, int remainder) {

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -47,10 +48,10 @@ final class WriteFlood {
         Recovery.await(cluster.nodes(), List.of(INDEX));
     }
 
-    Event.Flood during(Runnable spell) {
+    void during(Runnable spell, Consumer<Event.Flood> note) {
         try (var router = new Router(cluster.nodes())) {
             var bulks = new BulkClient(router, Flood.PATIENCE);
-            return new Flood(notebook, number -> send(bulks, number)).during(Event.Excess.WRITES, spell);
+            new Flood(notebook, number -> send(bulks, number)).untilMeasuredRight(Event.Excess.WRITES, spell, note);
         }
     }
 

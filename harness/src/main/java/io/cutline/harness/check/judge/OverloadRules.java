@@ -55,14 +55,8 @@ record OverloadRules(Events events, Findings findings) {
                 percentile(spell.before().stream().map(Event.Reply::span), 50));
     }
 
-    /** The rate is that of the second half, when queues have had time to grow. */
     private void ownClients(String name, Event.Flood flood) {
-        long half = (flood.from() + flood.to()) / 2;
-        double served = flood.replies().stream()
-                .filter(reply -> reply.span().done() >= half && reply.span().done() < flood.to())
-                .mapToDouble(Event.Reply::served)
-                .sum();
-        double rate = served * Duration.ofSeconds(1).toNanos() / (double) (flood.to() - half);
+        double rate = flood.rate();
         check(
                 "rates in a flood",
                 rate >= NEARLY_FULL * flood.capacity(),

@@ -1,5 +1,6 @@
 package io.cutline.harness.check.seen;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -141,7 +142,17 @@ public sealed interface Event {
      * @param capacity how many it served in a second, just before
      * @param to when the last was sent
      */
-    record Flood(Excess of, double capacity, long from, long to, List<Reply> replies) implements Event {}
+    record Flood(Excess of, double capacity, long from, long to, List<Reply> replies) implements Event {
+        /** Requests served a second in its second half, when queues have had time to grow. */
+        public double rate() {
+            long half = (from + to) / 2;
+            double served = replies.stream()
+                    .filter(reply -> reply.span().done() >= half && reply.span().done() < to)
+                    .mapToDouble(Reply::served)
+                    .sum();
+            return served * Duration.ofSeconds(1).toNanos() / (double) (to - half);
+        }
+    }
 
     enum Excess {
         QUERIES,
