@@ -43,6 +43,6 @@ The shards now decide that no update is a `noop` during an import, by the mappin
 
 **Tests.** `ImportTest.aDocumentThatAQueryDeletedNeverShows` and `ImportRoundsTest`.
 
-**Cost.** Wire level 8. From `--prepare` until the copy ends, a deletion by query takes 2 s and two changes of the metadata more, so it needs the metadata's leader.
+**Cost.** Wire level 8. From `--prepare` until the copy ends, a deletion by query takes 2 s and two changes of the metadata more, so it needs the metadata's leader. At first those changes waited out a dead node's lease, for 11 to 13 s. Only the groups need them.
 
 **Left.** An import that began below wire level 8 has no rounds, and names such documents. A document whose array of objects holds a nested field is rejected by name.

@@ -6,7 +6,7 @@
 
 **Cause.** The JDK takes a name for some region that has used it, and applies that region's rules.
 
-**Fix.** `DateReader` gives an abbreviation the one offset that it has in SQL. It takes a long name only if the region's clocks went by that name at that instant, and refuses whatever means several instants or none. Searches read dates the same way.
+**Fix.** `DateReader` gives an abbreviation the one offset that it has in SQL. A long name has the offset with which its region's clocks went by it within the year. It refuses whatever means several instants or none. Searches read dates the same way.
 Rows from below wire level 8 [keep the earlier reading](k18-zone-rules-differ.md), so replicas and replays agree.
 
 At first an ambiguous date in an earlier document turned NULL when another field was updated, or a backup was restored. Now only a client's new value is refused, even under `ignore_malformed`.

@@ -140,7 +140,8 @@ public final class Snapshots {
         }
     }
 
-    private Summary unfinished(Repository repository, Archive archive, SnapshotName snapshot, Begun begun) {
+    private Summary unfinished(Repository repository, Archive archive, SnapshotName snapshot, Begun begun)
+            throws IOException {
         if (!parts.node().clusterId().equals(Optional.of(begun.cluster()))) {
             return Summary.unfinished(
                     snapshot,
@@ -165,8 +166,13 @@ public final class Snapshots {
                         .exceptionally(_ -> Optional.of(Tally.NONE))
                         .join()
                 : Optional.empty();
-        if (isUp && tally.isEmpty()) {
-            settle(repository, archive, snapshot);
+        if (isUp && tally.isEmpty() && !settle(repository, archive, snapshot) && archive.maySucceed(snapshot)) {
+            return Summary.unfinished(
+                    snapshot,
+                    begun,
+                    Summary.State.IN_PROGRESS,
+                    "its outcome has yet to be recorded. List it again once the repository takes writes",
+                    Tally.NONE);
         }
         return tally.map(so -> Summary.unfinished(snapshot, begun, Summary.State.IN_PROGRESS, "", so))
                 .orElse(Summary.unfinished(

@@ -5,9 +5,12 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.hash.Hashing;
 import io.cutline.harness.local.LocalCluster;
 import io.cutline.tools.client.RestClient;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -89,6 +92,30 @@ class WholeCopiesTest {
         assertBothCopiesAreWhole();
 
         assertThat(column("SELECT at FROM twice")).containsExactly("2024-11-03T05:30:00Z");
+    }
+
+    @Test
+    void aSnapshotThatMayYetSucceedIsNotListedAsFailed() throws IOException {
+        send("PUT /plain", "{}");
+        send("PUT /_snapshot/full", "{'type': 'fs', 'settings': {'location': 'full'}}");
+        send("PUT /_snapshot/full/s?wait_for_completion", "{}");
+        String id =
+                rest.get("/_snapshot/full/s").require().at("/snapshots/0/uuid").asText();
+        Path outcome = root.resolve("full/data").resolve(id).resolve("ended");
+        // As if its maker had got no further than its proposal.
+        Files.move(
+                outcome,
+                outcome.resolveSibling(Hashing.sha256()
+                        .hashString("proposal", StandardCharsets.UTF_8)
+                        .toString()));
+
+        send("PUT /_snapshot/full", "{'type': 'fs', 'settings': {'location': 'full', 'readonly': true}}");
+
+        assertThat(rest.get("/_snapshot/full/s")
+                        .require()
+                        .at("/snapshots/0/state")
+                        .asText())
+                .isEqualTo("IN_PROGRESS");
     }
 
     @Test

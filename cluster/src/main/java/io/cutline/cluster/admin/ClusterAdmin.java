@@ -251,7 +251,10 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
     public CompletableFuture<Integer> beginImportRound(IndexInfo index, int first) {
         Function<HeldMappings, Command> begin =
                 held -> new Command.BeginImportRound(index.name(), first, held.revision());
-        return supply(() -> changeMapping(index.name(), Optional.of(index.uuid()), List.of(), begin))
+        // Every node must hear that an import has begun. Only the groups go by its later rounds.
+        return supply(() -> index.mapping().isBeingImported()
+                        ? changeForGroups(index, begin)
+                        : changeMapping(index.name(), Optional.of(index.uuid()), List.of(), begin))
                 .thenApply(changed -> changed.mapping().revision());
     }
 
@@ -301,6 +304,17 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
         }
         documents.pushMapping(changed).get();
         spread.get();
+        return changed;
+    }
+
+    /** For a change of a mapping that adds no field. It waits for no silent node's lease. */
+    private IndexInfo changeForGroups(IndexInfo index, Function<HeldMappings, Command> given)
+            throws InterruptedException, ExecutionException {
+        Command same = new Command.RequireIndex(index.name(), index.uuid());
+        metadata.submit(new Command.Together(List.of(same, given.apply(heldMappings(index)))))
+                .get();
+        IndexInfo changed = same.applyTo(metadata.syncPatiently().get()).requireIndex(index.name());
+        documents.pushMapping(changed).get();
         return changed;
     }
 

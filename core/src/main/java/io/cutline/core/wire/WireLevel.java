@@ -45,7 +45,8 @@ public final class WireLevel {
         return since == null ? OLDEST : since.value();
     }
 
-    static void require(int level, String what) {
+    /** Throws UNSUPPORTED below that level. */
+    public static void require(int level, String what) {
         if (!allows(level)) {
             throw ErrorCode.UNSUPPORTED.error(describeNeed(what, level));
         }

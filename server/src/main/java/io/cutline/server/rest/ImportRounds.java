@@ -28,6 +28,9 @@ public final class ImportRounds {
         int round = RestoreKey.isIn(request) && WireLevel.allows(8)
                 ? Integer.MAX_VALUE
                 : Ints.saturatedCast(Conditions.count(NAME, request.param(NAME).orElse("0")));
+        if (round > 0) {
+            WireLevel.require(8, NAME);
+        }
         return round == 0 ? UnaryOperator.identity() : write -> write.readInRound(round);
     }
 

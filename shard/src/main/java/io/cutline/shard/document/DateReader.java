@@ -31,6 +31,9 @@ final class DateReader {
     /** SQL lacks these, and only one place uses each. */
     private static final Set<String> OF_ONE_PLACE = Set.of("CAT", "MSK", "SGT", "WEST", "WIB", "WIT", "WITA");
 
+    /** For the names of their summer times, the JDK gives a region that has none. */
+    private static final List<ZoneId> NEVER_GUESSED = List.of(ZoneId.of("Europe/London"), ZoneId.of("Europe/Dublin"));
+
     private final DateTimeFormatter formatter;
     private final boolean readsZoneNames;
 
@@ -104,13 +107,22 @@ final class DateReader {
             return DateParts.instantIn(fixed.get(), parts);
         }
         DateTimeFormatter name = DateTimeFormatter.ofPattern(
-                        words.stream().anyMatch(OF_ONE_PLACE::contains) ? "z" : "zzzz", formatter.getLocale())
-                .withZone(guessed);
-        List<Instant> soNamed = offsetsAt(parts, guessed).stream()
-                .map(offset -> DateParts.instantIn(offset, parts))
-                .filter(instant -> text.contains(name.format(instant)))
-                .toList();
-        return soNamed.size() == 1 ? soNamed.getFirst() : null;
+                words.stream().anyMatch(OF_ONE_PLACE::contains) ? "z" : "zzzz", formatter.getLocale());
+        Instant local = DateParts.instantIn(ZoneOffset.UTC, parts);
+        // A name keeps its offset out of season, where some places use it all year.
+        for (int months = 0; local != null && months < 12; months += 3) {
+            LocalDateTime time = LocalDateTime.ofInstant(local, ZoneOffset.UTC).minusMonths(months);
+            List<ZoneOffset> soNamed = Stream.concat(Stream.of(guessed), NEVER_GUESSED.stream())
+                    .flatMap(region -> ZoneEdition.SHIPPED.of(region).getRules().getValidOffsets(time).stream()
+                            .filter(offset -> text.contains(
+                                    name.format(time.toInstant(offset).atZone(region)))))
+                    .distinct()
+                    .toList();
+            if (!soNamed.isEmpty()) {
+                return soNamed.size() == 1 ? DateParts.instantIn(soNamed.getFirst(), parts) : null;
+            }
+        }
+        return null;
     }
 
     private static List<ZoneOffset> offsetsAt(TemporalAccessor parts, ZoneId zone) {

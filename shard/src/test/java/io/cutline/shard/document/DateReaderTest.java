@@ -4,11 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.core.expr.value.ZoneEdition;
 import java.time.Instant;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DateReaderTest {
     private static final String FORMAT =
@@ -36,7 +41,10 @@ class DateReaderTest {
             2024-07-15 12:00 CAT,                      2024-07-15T10:00:00Z
             2024-07-15 12:00 IST,
             2024-07-15 12:00 CST,
-            2024-07-15 12:00 Mountain Standard Time,
+            2024-07-15 12:00 Mountain Standard Time,   2024-07-15T19:00:00Z
+            2024-07-15 12:00 British Summer Time,      2024-07-15T11:00:00Z
+            2024-07-15 12:00 India Standard Time,      2024-07-15T06:30:00Z
+            2024-07-15 12:00 Greenwich Mean Time,      2024-07-15T12:00:00Z
             2024-11-03T01:30[America/New_York],
             2024-03-10T02:30[America/New_York],
             2024/01/06 12:00,
@@ -58,6 +66,35 @@ class DateReaderTest {
     void aDayEndsByTheClocksThatItNames(String day, Instant next) {
         assertThat(new DateText("yyyy-MM-dd z", ZoneOffset.UTC).parse(day, true))
                 .contains(next.minusNanos(1));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "Europe/London",
+                "Europe/Dublin",
+                "Europe/Lisbon",
+                "Europe/Berlin",
+                "Europe/Athens",
+                "Europe/Moscow",
+                "America/Chicago",
+                "America/Phoenix",
+                "America/Sao_Paulo",
+                "America/Halifax",
+                "Asia/Shanghai",
+                "Asia/Tokyo",
+                "Asia/Jerusalem",
+                "Australia/Sydney",
+                "Australia/Brisbane",
+                "Pacific/Auckland"
+            })
+    void aLongNameIsReadAsItWasWritten(ZoneId region) {
+        DateTimeFormatter written = DateTimeFormatter.ofPattern("yyyy-MM-dd HH:mm zzzz", Locale.ENGLISH)
+                .withZone(region);
+        for (String instant : List.of("2024-01-15T12:00:00Z", "2024-07-15T12:00:00Z")) {
+            assertThat(new DateFormats(FORMAT).parse(written.format(Instant.parse(instant))))
+                    .contains(Instant.parse(instant));
+        }
     }
 
     @Test

@@ -178,6 +178,11 @@ public final class Archive {
         }
     }
 
+    /** Whether its maker got so far that {@link #settle} could make it a success. */
+    public boolean maySucceed(SnapshotName snapshot) throws IOException {
+        return read(new Flags(store, snapshot).proposalKey()).isPresent();
+    }
+
     /** Throws unless each piece is there, and of its size. It reads none. */
     public void requireWhole(Collection<Manifest> manifests) throws IOException {
         Map<String, Long> sizes = store.list(DATA);
