@@ -38,7 +38,10 @@ def fetch(client: Pg, names: list[str]) -> dict[str, int] | str:
 
 
 with Cluster(1, "512m", "-Dcutline.cores=1 -XX:TieredStopAtLevel=1") as c:
-    for index, fields in (("old", list(DOCUMENT)), ("new", list(DOCUMENT) if "control" in sys.argv else sorted(DOCUMENT))):
+    for index, fields in (
+        ("old", list(DOCUMENT)),
+        ("new", list(DOCUMENT) if "control" in sys.argv else sorted(DOCUMENT)),
+    ):
         c.create(index, 1, dict.fromkeys(fields, "long"))
         c.load(index, 1, lambda _: DOCUMENT)
     must("alias", c.call(0, "PUT", "/old/_alias/items"))
