@@ -35,3 +35,6 @@ A majority would not do, since only the heir knows whether it serves. The first 
 
 **Cost.** During a hand-over, ten calls a second for each group and voter. The call is of wire level 8, so nothing changes before `finish-upgrade`. Writes still wait for the election. If a voter is away, cuts wait for it too, as before.
 A silent heir can delay the old leader's answers for its other groups by a second, once.
+
+**On real processes.** [The half hour at a quarter](long-run-was-void.md#two-smaller-runs) had the fix, and 26 hand-overs. Around each round after a return the oldest cut was 0.53 to 0.56 s, and in the drain 0.89.
+The run at an eighth lacked it, and had 0.5 to 2.0 s, and 1.7. But its cores were far busier, so the two do not measure the gain. Neither looks for torn cuts, which only the simulation has done.

@@ -40,3 +40,22 @@ No query to a sound node failed, p99 was 38.5 ms, the oldest cut 1.9 s and the l
 [Its door took the writes that had waited for a flood](k49-refused-after-a-partition.md). The script was not changed, and the run was not repeated.
 
 `buyer`'s p99 rose from 34 ms to 124 in the course of the run, as the rows that the clients read doubled.
+
+## Two smaller runs
+
+Both had the whole half hour, the nine faults, the drain and seed 2601. Every answer was replayed and right.
+
+| share of the load and orders | cores | verdict |
+| --- | --- | --- |
+| an eighth | five for all, beside builds | `BUG`: 132 joins were refused, all before the first fault, while six cold nodes compiled ([bug 44](44-cold-nodes.md)). The p99 of `age_ms` was 1,669 |
+| [a quarter](../../results/half-an-hour-at-a-quarter.txt) | eleven, and two for the clients | **`ok`**. p99 was 56 ms, and the oldest cut 1.9 s |
+
+## What grows
+
+- **`buyer`'s answers.** Deletes take orders of any age, and each new one is of today, so ever more lie after a query's date. At a quarter, the p99 of its rows went from 6,393 in the first five minutes to 15,719 in the last.
+  Answers of 500 to 2,000 rows took 11.7 ms at the median at first, and 10.2 in the end. So the workload drifts, and the engine does not slow down.
+- **Logs.** Each fills eight spare files of 4 MB before it drops one, which takes a quiet group longer than the run. At a quarter, the metadata's logs went from 5 to 73 MB and the others from 711 to 937.
+  The disk grew by 19% from the second quarter to the last. Shards swung between 355 and 587 MB, and segments between 1,647 and 2,897.
+- **Memory** follows the collector, which widens a heap and keeps it. At an eighth, one node's live heap stayed between 99 and 121 MB while its process swung between 0.6 and 1.5 GB. At a quarter, memory fell by 3% from the second quarter to the last.
+  One thing did grow steadily: [the records of log entries](245-small-entries-fill-the-heap.md). Neither run had that fix.
+- **Threads** stayed level. On the node that we looked at, the HTTP pool grew from 5 to about 20, and stayed there.
