@@ -11,10 +11,15 @@ Each term begins before the last one began, so a change of leader adds nothing, 
 
 Beginning each term at zero was the first design. But a `Lineage` tells two leaders of one term apart by the time of its first entry, so the wall clock still chooses how far back a term begins.
 
-**The test.** `ResendSimulationTest.theTimesOfEntriesAdvanceNoFasterThanTimeWhateverTheWallClocksDo`.
+**The test.** `ResendSimulationTest.theTimesOfEntriesAdvanceNoFasterThanTimeWhateverTheClocksDo`.
 
 The planted bug `skip-log-on-start` knew old entries by their wall time, and now goes by their term.
 
 **The cost.** Tombstones last a twentieth longer, and up to 20 s more for each change of leader.
 
 **What is left.** During an upgrade, a lead that goes to a node of the older build adds up to 20 s. Tombstones have a minute to spare, but none beyond a longer `gc_deletes`.
+
+## Jumps of the monotonic clock
+
+A model's independent test ended tombstones with 80 jumps of 25 s in one term (`repro/monotonic_jumps_end_tombstones.py`). A term's times now go by the [`AwakeClock`](231-clock-jump-keeps-a-failed-write-alive.md),
+so tombstones last longer by their leader's pauses. `ResendSimulationTest.theTimesOfEntries…` deals such jumps too.

@@ -14,3 +14,5 @@ Found by a model's independent test of the drivers. With `statement_cache_size=0
 **The test.** `PgProtocolTest.aStatementThatIsParsedAgain…`.
 
 **The cost.** Such a query gets that error where PostgreSQL would have made the change wait.
+
+**What is left.** A model's review read this. If the client describes the same text anew after the change, or 128 other texts, an older `prepare()` of it is no longer noticed. Outside a transaction PostgreSQL cannot notice it either.

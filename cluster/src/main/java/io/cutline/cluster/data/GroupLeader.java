@@ -9,6 +9,7 @@ import io.cutline.cluster.data.RecentOutcomes.Recall;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Mapping;
+import io.cutline.core.rpc.AwakeClock;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.wire.Codec;
 import io.cutline.net.state.LeaderTime;
@@ -46,6 +47,7 @@ final class GroupLeader {
     private final WriteGate gate;
     private final InstantSource wallClock;
     private final OtherClocks otherClocks;
+    private final AwakeClock awakeClock;
 
     private final Scheduler scheduler;
 
@@ -88,13 +90,14 @@ final class GroupLeader {
         this.timeline = timeline;
         this.gate = gate;
         this.scheduler = scheduler;
+        awakeClock = scheduler.awakeClock();
         this.wallClock = wallClock;
         entries = entriesOf(submittedTerm);
     }
 
     private Batcher<Taken, Reply> entriesOf(long term) {
         Supplier<TermClock> clock =
-                Suppliers.memoize(() -> TermClock.after(machine.lineage(), wallClock.millis(), scheduler.nanoTime()));
+                Suppliers.memoize(() -> TermClock.after(machine.lineage(), wallClock.millis(), awakeClock.nanoTime()));
         return new Batcher<>(
                 scheduler,
                 MOST_WAIT_FOR_ENTRY,
@@ -288,7 +291,7 @@ final class GroupLeader {
             taken.stream().filter(each -> !each.isLiveAt(now)).forEach(each -> each.ifItExpires(undecided::remove));
             logged = live.isEmpty()
                     ? CompletableFuture.completedFuture(List.of())
-                    : append(term, clock.get().millisAt(scheduler.nanoTime()), live);
+                    : append(term, clock.get().millisAt(awakeClock.nanoTime()), live);
         }
         CompletableFuture<List<Reply>> decided = logged.whenComplete((_, _) ->
                 taken.forEach(each -> each.ifItExpires((id, end) -> undecided.decide(id, end, now(term)))));

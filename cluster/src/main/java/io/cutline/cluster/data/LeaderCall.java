@@ -298,9 +298,18 @@ final class LeaderCall {
                                                 == group.rescue().number())
                                 && apply.shards().stream()
                                         .flatMap(shard -> shard.writes().stream())
-                                        .noneMatch(write ->
-                                                write instanceof Write.Pinning || write instanceof Write.Renumber);
+                                        .noneMatch(LeaderCall::restsOnANumber);
                 };
+    }
+
+    /** A condition that names a term is safe, since the term jumps at an accepted loss. */
+    private static boolean restsOnANumber(Write write) {
+        return write instanceof Write.Pinning
+                || write instanceof Write.Renumber
+                || (write instanceof Write.Delete delete
+                        && delete.expected()
+                                .filter(its -> its.term() == Write.Expected.ANY_TERM)
+                                .isPresent());
     }
 
     private Duration timeLeft() {

@@ -21,6 +21,7 @@ import io.cutline.simulation.Simulation;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
@@ -36,6 +37,14 @@ class CallAcrossEpochsTest {
             new Operation.Count(),
             "tombstones",
             new Operation.ListTombstones(0, 7, 1),
+            "sweep",
+            new Operation.Apply(
+                    new UUID(2, 1),
+                    Mapping.EMPTY,
+                    List.of(new WriteEntry.ShardWrites(
+                            0,
+                            List.of(new Write.Delete(
+                                    "id", Optional.of(new Write.Expected(7, Write.Expected.ANY_TERM))))))),
             "write",
             new Operation.Apply(
                     new UUID(2, 0),
@@ -89,6 +98,7 @@ class CallAcrossEpochsTest {
         "write, false, false, true",
         "write, true, true, true",
         "write, false, true, false",
+        "sweep, true, true, false",
         "tombstones, true, false, false"
     })
     void itGoesOnUnlessThatIsUnsafe(String operation, boolean wasAnswered, boolean isRescued, boolean succeeds) {

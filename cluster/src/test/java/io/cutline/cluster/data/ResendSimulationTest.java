@@ -312,11 +312,15 @@ class ResendSimulationTest {
     }
 
     @Test
-    void theTimesOfEntriesAdvanceNoFasterThanTimeWhateverTheWallClocksDo() {
+    void theTimesOfEntriesAdvanceNoFasterThanTimeWhateverTheClocksDo() {
         Story story = new Story(1, false, List.of());
         long startNanos = story.sim.nowNanos();
         for (int step = 0; step < 60; step++) {
             story.wallTime = Instant.EPOCH.plusSeconds(step % 2 * 60L);
+            if (step % 10 == 3) {
+                MEMBERS.forEach(
+                        member -> story.sim.node(member).orElseThrow().clock().jump(Duration.ofSeconds(25)));
+            }
             if (step % 5 == 0) {
                 story.log.elect(MEMBERS.get(step % 3), MEMBERS.get((step + 1) % 3));
             }
