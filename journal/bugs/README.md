@@ -282,9 +282,32 @@ Every wait has an end, and a query keeps its cut while it waits.
 - 226: [A commit after a failed flush doubled rows, and other leads on lost data](226-leads-on-lost-data.md)
 - 227: [Refusing a new index with thousands of aliases took quadratic time](227-aliases-of-a-new-index.md)
 - 229: [Bug 229: a task whose siblings had no room was never hedged](229-siblings-without-room.md)
+- 230: [Dates with a zone's name were stored as other instants](230-zone-names-shift-dates.md)
 - 231: [After a jump of its sender's clock, a failed write replaced a later one](231-clock-jump-keeps-a-failed-write-alive.md)
 - 232: [An old named cut was said to be 1 ms old](232-named-cut-looks-fresh.md)
+- 233: [A deletion of snapshots took those that it excluded](233-snapshot-deletion-ignores-exclusion.md)
+- 234: [A pattern was taken for a name that nothing has](234-patterns-taken-for-missing-names.md)
+- 235: [Kafka Connect's sink died on a new topic, if it had several tasks](235-second-sink-task-dies.md)
+- 236: [The first rollover of an alias ended Kafka Connect's sink](236-rollover-ends-the-sink.md)
+- 237: [237: later writes passed an update that got 429](237-refused-update-is-passed.md)
+- 238: [`IN` with a real in its list rounded the column](238-list-of-reals.md)
+- 239: [A jump of one clock ended the wait for other nodes' leases](239-clock-jump-ends-leases.md)
+- 240: [A jump of one clock ended recent cuts on the other nodes](240-one-clock-ends-recent-cuts.md)
+- 241: [Two brief outages failed the restore of an index that had only waited](241-waiting-index-fails-its-restore.md)
+- 242: [242: a bulk that got 429 as a whole ended Flink's job](242-whole-429-ends-sinks.md)
+- 243: [asyncpg read values under the wrong columns when an alias moved](243-asyncpg-reads-the-wrong-columns.md)
+- 244: [After a new field, postgres.js failed `SELECT *` for good](244-postgres-js-fails-for-good.md)
+- 245: [Bug 245: small log entries slowly fill the heap](245-small-entries-fill-the-heap.md)
+- 246: [Beside writers, `import` exited with 0 though the copy was wrong](246-import-succeeds-with-a-wrong-copy.md)
+- 247: [A sound snapshot of a later wire level was listed as `FAILED`](247-later-snapshot-listed-as-failed.md)
+- 248: [A deletion through an alias, and a cursor on the catalog, outlasted a `REVOKE`](248-work-outlasts-a-revoke.md)
+- 249: [One reply of S3 that was cut short failed a snapshot or its deletion](249-cut-reply-of-s3-is-not-retried.md)
+- 250: [A node that had been paused refused a restored index](250-woken-node-misses-the-end-of-a-restore.md)
+- 251: [Values that were not written, or not yet, gave dynamic fields their types](251-unwritten-values-type-fields.md)
+- 252: [A leader whose clock had stood still took a failed write](252-suspended-leader-takes-a-failed-write.md)
+- 253: [A deposed leader whose clock had stood still granted leases](253-suspended-leader-grants-leases.md)
 - [Buckets differed from OpenSearch's](buckets-unlike-opensearchs.md)
+- [A waiting request got 503 when a loss was accepted in its index](call-across-an-accepted-loss.md)
 - [A snapshot that was listed as failed turned into a success](failed-snapshot-turns-to-success.md)
 - [A named cut that the metadata had forgotten did not protect its index](forgotten-cut-does-not-protect.md)
 - [A newcomer ended a deletion for a forgotten node of its name](forgotten-node-during-a-deletion.md)
@@ -299,13 +322,22 @@ Every wait has an end, and a query keeps its cut while it waits.
 - [Cut-off nodes admitted a deleted user on the word of a group that had gone (K30)](k30-former-groups-vouch.md)
 - [K31, K32 and K35: joins by text keys did not end, and got other queries refused](k31-joins-by-text.md)
 - [K34: joins timed out while their join index was being built](k34-joins-wait-for-their-index.md)
+- [K36: among 1,000 nodes, metadata voters of one core collapsed](k36-small-voters-of-a-crowd.md)
+- [A few faults during a change of voters left a group with no leader](k37-no-leader-in-a-change-of-voters.md)
+- [Stalls and errors that were seen once](k38-k39-k58-seen-once.md)
 - [Some joins tried every pair of rows (K41)](k41-joins-try-every-pair.md)
+- [K46: nodes that are starved of CPU get old cuts](k46-starved-nodes.md)
+- [K48: a flood of heavy queries on fresh nodes got no answer](k48-flood-on-fresh-nodes.md)
 - [K49: a node refused bulks after its partition had ended](k49-refused-after-a-partition.md)
+- [K54: the loss of a zone gets joins refused](k54-lost-zone.md)
 - [K55: a restarted node kept its ports shut for up to 140 s](k55-ports-shut-for-140-s.md)
 - [K56 and bug 228: a query of a lost shard failed late through relays, and never among small nodes](k56-lost-shard-through-relays.md)
 - [K57: health was red for a moment while groups moved](k57-red-in-a-hand-over.md)
 - [A new field kept a statement from its second run (part of K59)](k59-new-field-stops-a-second-run.md)
 - [K60: a bulk within the stated size was refused](k60-large-bulk-is-refused.md)
+- [Replicas went to full disks, and stayed where they kept failing](k61-replicas-on-bad-disks.md)
+- [Passing errors on every disk aged cuts by 20 s](k64-errors-on-every-disk.md)
+- [A held cut was lost in restarts, or ended its node](k65-held-cuts.md)
 - [A resent change to the metadata was applied again after 4,096 others](metadata-change-applied-twice.md)
 - [An only replica stayed in trouble after a passing read error](only-replica-stays-yellow.md)
 - [A snapshot was a success, and could not be restored](snapshot-rests-on-a-damaged-piece.md)
