@@ -2,7 +2,7 @@
 An only replica gets one bad byte in a segment of 20 documents. Its log is sound. In it, 100 other documents were made, and then changed or deleted with
 `if_seq_no`. Salvage drops those acknowledged changes, because it has let in earlier writes that were refused, and has miscounted the numbers that they take.
 By default those are old external versions of the damaged segment's documents, which a feed sent again. With `wide` they are updates of sound documents that
-got 429, and these take effect too. A restored index stands in for one whose log has been trimmed. With `control` the refused writes are not sent."""
+their entry had no room for. The node sends those again, so they take effect twice. A restored index stands in for one whose log has been trimmed. With `control` the refused writes are not sent."""
 
 import glob
 import json
@@ -54,10 +54,13 @@ with Cluster(1, "1g", f"-Dcutline.snapshot_root={SCRATCH}/snapshots") as c:
     feed(10, 201)
     must("a flush", c.call(0, "PUT", "/_snapshot/r/flush?wait_for_completion"))
     (small,) = set(glob.glob(f"{folder}/*/_*.cfs")) - restored
-    refused: list[str] = []
+    refused: list[dict[str, Any]] = []
     if "control" not in sys.argv and "wide" in sys.argv:
-        updates = bulk("t", [[{"update": {"_id": i}}, {"doc": {"k": 429}}] for i in WIDE], 200, 429)
-        refused = [item["_id"] for item in updates if item["status"] == 429]
+        actions: list[Any] = [[{"update": {"_id": i}}, {"doc": {"k": 429}, "detect_noop": False}] for i in WIDE]
+        *updates, last = bulk("t", [*actions, [{"index": {"_id": "last"}}, {"k": 0}]], 200, 201)
+        refused = [item for item in updates if item["_seq_no"] > last["_seq_no"]]
+        if not refused:
+            end("could not stage: no update was refused in the log and sent again", 2)
     elif "control" not in sys.argv:
         feed(8, 409)
         feed(9, 409)
@@ -73,12 +76,15 @@ with Cluster(1, "1g", f"-Dcutline.snapshot_root={SCRATCH}/snapshots") as c:
     must("accept-data-loss", c.call(0, "POST", "/t/_accept_data_loss", timeout=150))
     c.green()
     must("a query", answer := c.sql(0, "SELECT _id, k FROM t", freshness="latest"))
+    versions = [c.call(0, "GET", f"/t/_doc/{item['_id']}")[1].get("_version") for item in refused]
 left = dict(answer[1]["rows"])
 losses = {
     "documents of a sound segment are gone": sum(str(i) not in left for i in OLD),
     "acknowledged changes in the sound log are undone": sum(left.get(item["_id"]) != 2 for item in changed),
     "deleted documents are back": sum(item["_id"] in left for item in deleted),
-    "updates of sound documents that got 429 are applied": sum(left.get(i) == 429 for i in refused),
+    f"of {len(refused)} updates that were sent again are not applied just once": sum(
+        version != item["_version"] for item, version in zip(refused, versions, strict=True)
+    ),
 }
 say(losses)
 wrong = [f"{count} {what}" for what, count in losses.items() if count]

@@ -115,6 +115,8 @@ Three untrained nodes and the client on four cores of a very busy machine. Each 
 | --- | --- | --- |
 | `flood_of_new_connections.py` | p99 9.3 and 10 s; 27 and 3,028 timeouts | p99 2.5 and 3.4 s; none |
 | the same with `full`: twice the true capacity | | 104% and 74% in the later rounds, p99 2.7 s. That is just under 70% of what it measured last |
+| `long_flood.py 50 35`, trained, beside other work on its cores | | 89% where 90% is asked for, p99 1.6 s |
+| `flood_stalls_on_flushes.py`, likewise | | 119% and 95% in two rounds, but a cut of 5.8 s in the first |
 
 Cold nodes with two thirds of a core each cannot even refuse 4,000 requests a second: p99 was 10 s. Warm ones can. Only cheaper requests would mend that.
 Groups that all become slow during a flood still get a small window (`WriteFloodTest.expectedToFail…`), and so do those that take 2 s for any write.
