@@ -16,7 +16,7 @@ Found by a model's reading of [bug 45](45-held-cut-lost.md) (K65), and then stag
 
 **The cause.** Each superseded row takes some heap, and only precautions were bounded.
 
-**The fix.** Each shard estimates the rows and bytes that a number makes it keep (`Churn`). When a node's are over its room, the index that keeps most loses the oldest eighth of its history, each second until they fit. Younger cuts and other indices are spared, and a scan goes to a replica with more room.
+**The fix.** Each shard counts the rows that a number makes it keep (`Churn`), and [weighs them](254-small-updates-end-a-held-cut.md). When a node's are over its room, the index that keeps most loses the oldest eighth of its history, each second until they fit. Younger cuts and other indices are spared, and a scan goes to a replica with more room.
 
 The precautions' measure would not do. It counted every write, so a load of new documents would have ended a transaction that cost nothing. Precautions now use the estimate too, and so last longer. Their allowance of 64 bytes a row is far above what the run showed, so a known holder gets three times as many rows.
 

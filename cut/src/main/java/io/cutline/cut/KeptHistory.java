@@ -6,6 +6,7 @@ import io.cutline.net.state.IndexInfo;
 import io.cutline.shard.Shard;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
@@ -103,6 +104,7 @@ final class KeptHistory {
         LocalShards.Room room = shards.room();
         reviewPrecautions(away, needed, room);
         Map<UUID, Cut.Numbers> wanted = Cut.older(needed, precautionary());
+        weighIfSuspect(wanted, offered, room);
         Map<UUID, Cut.Numbers> kept =
                 partOfRoom(indices(), wanted, room, MARGIN) <= 1 ? wanted : Cut.older(offered, shortened(wanted, room));
         for (IndexInfo index : indices()) {
@@ -151,6 +153,30 @@ final class KeptHistory {
         return all.reduce(Cut::older).orElse(Map.of());
     }
 
+    /** History that is given up is gone, so a suspicion only has it weighed, where there is any to give up. */
+    private void weighIfSuspect(Map<UUID, Cut.Numbers> wanted, Map<UUID, Cut.Numbers> offered, LocalShards.Room room) {
+        List<Shard> suspects = new ArrayList<>();
+        double bytes = 0;
+        for (IndexInfo index : indices()) {
+            for (Map.Entry<Integer, Shard> replica : replicasOf(index).entrySet()) {
+                long seqNo = seqNoIn(wanted, index, replica.getKey());
+                long suspected = replica.getValue().historyFrom(seqNo).suspectedDiskBytes();
+                bytes += (double) suspected;
+                if (suspected > 0 && seqNo < seqNoIn(offered, index, replica.getKey())) {
+                    suspects.add(replica.getValue());
+                }
+            }
+        }
+        if (bytes > diskBytesIn(room)) {
+            suspects.forEach(Shard::weighHistory);
+        }
+    }
+
+    /** A merge copies the rows that are kept, so they need as much again as they take. */
+    private static double diskBytesIn(LocalShards.Room room) {
+        return (double) Math.max(room.diskBytes(), LEAST_DISK_BYTES);
+    }
+
     /** Of memory or of the disk, whichever is more. */
     private double partOfRoom(
             Collection<IndexInfo> indices, Map<UUID, Cut.Numbers> numbers, LocalShards.Room room, int margin) {
@@ -163,8 +189,7 @@ final class KeptHistory {
                 bytes += (double) history.diskBytes();
             }
         }
-        return Math.max(
-                rows / margin / (double) room.rows(), bytes / (double) Math.max(room.diskBytes(), LEAST_DISK_BYTES));
+        return Math.max(rows / margin / (double) room.rows(), bytes / diskBytesIn(room));
     }
 
     /** The index that keeps most loses the oldest eighth of that. A lease names only its oldest cut, and may hide younger ones that fit. */

@@ -195,6 +195,16 @@ class CutRetentionTest {
     }
 
     @Test
+    void aHeldCutThatIsOnlySuspectedOfFillingTheDiskIsWeighedAndKept() {
+        replica.bytesPerRow = 10;
+        assertKeptFor(60);
+        assertThat(replica.weighedThrough).isNegative();
+        replica.otherBytes = 1L << 40;
+        assertKeptFor(120);
+        assertThat(replica.weighedThrough).isGreaterThan(held);
+    }
+
+    @Test
     void nothingIsKeptForASilentHolderThatMemoryHasNoRoomFor() {
         pauseHolder();
         room = new LocalShards.Room(newest() - held - 1, room.diskBytes());

@@ -15,6 +15,8 @@ final class ModelShard {
     private final CutWorld world;
     private final Map<Object, Lease> leases = new HashMap<>();
     long bytesPerRow;
+    long otherBytes;
+    long weighedThrough = -1;
     private long floor = -1;
 
     ModelShard(CutWorld world, LongSupplier maxSeqNo) {
@@ -26,6 +28,10 @@ final class ModelShard {
                     case "maxSeqNo" -> maxSeqNo.getAsLong();
                     case "lease" -> lease(arguments[0], (Long) arguments[1], (Duration) arguments[2]);
                     case "historyFrom" -> historyFrom((Long) arguments[0], maxSeqNo.getAsLong());
+                    case "weighHistory" -> {
+                        weighedThrough = maxSeqNo.getAsLong();
+                        yield null;
+                    }
                     case "equals" -> isOwn(arguments[0]);
                     default -> method.invoke(this, arguments);
                 });
@@ -40,7 +46,8 @@ final class ModelShard {
     private Shard.History historyFrom(long seqNo, long maxSeqNo) {
         long from = Math.max(seqNo, floor);
         long rows = from < maxSeqNo ? maxSeqNo - from : 0;
-        return new Shard.History(from, rows, rows * bytesPerRow);
+        long weighed = from < weighedThrough ? weighedThrough - from : 0;
+        return new Shard.History(from, rows, weighed * bytesPerRow, rows * bytesPerRow + otherBytes);
     }
 
     private Lease lease(Object holder, long seqNo, Duration duration) {

@@ -82,11 +82,19 @@ public interface Shard extends AutoCloseable {
      */
     void lease(String holder, long seqNo, Duration duration);
 
-    /** What is kept beside the present documents, so that every number from {@code seqNo} on can be read. */
-    record History(long seqNo, long rows, long diskBytes) {}
+    /**
+     * What is kept beside the present documents, so that every number from {@code seqNo} on can be read.
+     *
+     * @param diskBytes as last weighed, so it errs low
+     * @param suspectedDiskBytes may be far too high. It only tells when to {@link #weighHistory}
+     */
+    record History(long seqNo, long rows, long diskBytes, long suspectedDiskBytes) {}
 
-    /** From the lowest readable number, if that is higher. It is an estimate of what has been superseded since the shard opened. Never waits. */
+    /** From the lowest readable number, if that is higher. The rows are about those superseded since the shard opened. Never waits. */
     History historyFrom(long seqNo);
+
+    /** Reads the superseded rows in the background to learn their size, unless it has only just done so. */
+    void weighHistory();
 
     ShardPins pins();
 

@@ -110,8 +110,11 @@ final class ListShard implements Shard {
 
     @Override
     public History historyFrom(long seqNo) {
-        return new History(seqNo, 0, 0);
+        return new History(seqNo, 0, 0, 0);
     }
+
+    @Override
+    public void weighHistory() {}
 
     @Override
     public void lease(String holder, long seqNo, Duration duration) {}

@@ -28,6 +28,8 @@ public abstract sealed class Part implements ColumnSource permits Segment, Memta
     /** If all of a source is the one value, and is not Latin-1. */
     private static final long MEMORY_PER_PARSED_BYTE = 8;
 
+    private static final int READ_BYTES_PER_TURN = 64 << 10;
+
     private final int shard;
     private final EndVersions endVersions = new EndVersions();
     private final EndVersionLog endings = new EndVersionLog(endVersions);
@@ -98,6 +100,22 @@ public abstract sealed class Part implements ColumnSource permits Segment, Memta
         try (Turns.Turn _ = reads.take(2L * readBufferBytes())) {
             return sources().of(row);
         }
+    }
+
+    /** The length of each {@link #source}, for rows that rise. */
+    public final int[] sourceLengths(int[] rows, Turns reads) throws IOException {
+        int[] lengths = new int[rows.length];
+        int done = 0;
+        while (done < rows.length) {
+            try (Turns.Turn _ = reads.take(3L * readBufferBytes())) {
+                Sources sources = sources();
+                for (long bytes = 0; done < rows.length && bytes < READ_BYTES_PER_TURN; done++) {
+                    lengths[done] = sources.of(rows[done]).length;
+                    bytes += lengths[done];
+                }
+            }
+        }
+        return lengths;
     }
 
     /** What is allocated to read any of its sources, beside the copy. */

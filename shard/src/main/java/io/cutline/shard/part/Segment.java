@@ -59,6 +59,7 @@ public final class Segment extends Part {
     private final int rows;
     private final int rowsThroughLastSourceOnly;
     private final int readBufferBytes;
+    private final long diskBytes;
     private final Codes seqNos;
 
     /** Negative until it is asked for. */
@@ -77,6 +78,7 @@ public final class Segment extends Part {
         loadNumbers(DocValues.getNumeric(reader, SegmentLayout.SEQ_NO), numbers);
         this.seqNos = numbers.pack();
         this.readBufferBytes = SegmentSources.widest(reader);
+        this.diskBytes = reader.getSegmentInfo().sizeInBytes();
         this.lookUps = new Entries();
     }
 
@@ -110,6 +112,10 @@ public final class Segment extends Part {
     /** Rows and tombstones. */
     public int entries() {
         return reader.maxDoc();
+    }
+
+    public long diskBytes() {
+        return diskBytes;
     }
 
     /** A row's values and its shape together are about as wide as its source. */

@@ -43,6 +43,8 @@ final class LuceneShard implements Shard, LiveShard {
     /** Garbage comes due without any flush, as the floor rises. */
     private static final Duration LOOK_FOR_MERGES_EVERY = Duration.ofMinutes(1);
 
+    private static final Duration LEAST_REST_FROM_WEIGHING = Duration.ofSeconds(3);
+
     private final ShardStore.Settings settings;
     private final SharedResources workshop;
     private final Consumer<IOException> onFailure;
@@ -56,6 +58,8 @@ final class LuceneShard implements Shard, LiveShard {
     private final ShardNumberings numberings;
     private final AtomicBoolean flushQueued = new AtomicBoolean();
     private final AtomicBoolean warmQueued = new AtomicBoolean();
+    private final AtomicBoolean weighQueued = new AtomicBoolean();
+    private volatile HistoryWeight weight = HistoryWeight.NONE;
     private volatile boolean cold;
     private final AtomicInteger rooms = new AtomicInteger();
     private final Semaphore mergeSlots = new Semaphore(MERGES_AT_ONCE);
@@ -66,6 +70,7 @@ final class LuceneShard implements Shard, LiveShard {
 
     private volatile long flushDueNanos;
     private volatile long mergeDueNanos;
+    private volatile long weighDueNanos;
     private volatile boolean closed;
 
     LuceneShard(
@@ -105,6 +110,7 @@ final class LuceneShard implements Shard, LiveShard {
         // Shards that open together should not flush together ever after, nor at all while others are still opening.
         flushDueNanos = now + staggered(workshop.limits().memtableAge());
         mergeDueNanos = now + staggered(LOOK_FOR_MERGES_EVERY);
+        weighDueNanos = now;
     }
 
     private long staggered(Duration period) {
@@ -232,7 +238,31 @@ final class LuceneShard implements Shard, LiveShard {
     public History historyFrom(long seqNo) {
         long from = Math.max(seqNo, retention.floor());
         long rows = churn.since(from);
-        return new History(from, rows, rows * upkeep.bytesPerEntry());
+        long suspectedBytes = from < maxSeqNo() ? HistoryWeight.suspectedBytes(state.segments(), from) : 0;
+        return new History(from, rows, weight.bytesAfter(from), suspectedBytes);
+    }
+
+    @Override
+    public void weighHistory() {
+        if (workshop.nanoTime().getAsLong() - weighDueNanos >= 0 && weighQueued.compareAndSet(false, true)) {
+            inBackground(workshop.background()::build, this::weigh, () -> weighQueued.set(false));
+        }
+    }
+
+    private void weigh() throws IOException {
+        long start = workshop.nanoTime().getAsLong();
+        long floor = retention.floor();
+        long maxSeqNo = maxSeqNo();
+        Optional<View> view = state.acquire().map(View::withoutMemtables);
+        if (view.isPresent()) {
+            try {
+                weight = HistoryWeight.of(view.get().segments(), floor, maxSeqNo, workshop.reads());
+            } finally {
+                view.get().release();
+            }
+        }
+        long end = workshop.nanoTime().getAsLong();
+        weighDueNanos = end + Math.max(end - start, LEAST_REST_FROM_WEIGHING.toNanos());
     }
 
     @Override

@@ -80,6 +80,11 @@ final class ShardState {
         return new MemtableMemory.Held(bytes, wideBytes);
     }
 
+    /** Their files may close at any time. */
+    List<Segment> segments() {
+        return view.segments();
+    }
+
     List<PartColumns> segmentColumns() {
         return view.segmentColumns();
     }

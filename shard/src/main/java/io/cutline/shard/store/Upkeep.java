@@ -11,8 +11,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.ReentrantLock;
 import org.apache.lucene.index.DirectoryReader;
-import org.apache.lucene.index.LeafReaderContext;
-import org.apache.lucene.index.SegmentReader;
 import org.apache.lucene.util.IOUtils;
 
 /** Moves a shard's writes to disk: flushes, merges and commits. Only merges run beside one another. */
@@ -28,8 +26,6 @@ final class Upkeep {
 
     private Progress committed;
     private List<Segment> served;
-
-    private volatile long bytesPerEntry;
 
     /** Why a flush failed, after which the writer may hold some of the frozen memtables' rows. Under the lock. */
     private Optional<Throwable> halfFlush = Optional.empty();
@@ -187,26 +183,12 @@ final class Upkeep {
         return droppedThrough() <= seqNo;
     }
 
-    /** On disk, on average. It is 0 until the first flush or merge. */
-    long bytesPerEntry() {
-        return bytesPerEntry;
-    }
-
-    private static long bytesOf(DirectoryReader lucene) throws IOException {
-        long bytes = 0;
-        for (LeafReaderContext leaf : lucene.leaves()) {
-            bytes += ((SegmentReader) leaf.reader()).getSegmentInfo().sizeInBytes();
-        }
-        return bytes;
-    }
-
     private void publish() throws IOException {
         assert lock.isHeldByCurrentThread();
         DirectoryReader lucene = writer.open();
         View old;
         try {
             served = writer.segmentsOf(lucene);
-            bytesPerEntry = bytesOf(lucene) / Math.max(1, lucene.maxDoc());
             old = state.publish(lucene, served);
         } catch (IOException | RuntimeException e) {
             IOUtils.closeWhileHandlingException(lucene);

@@ -97,12 +97,14 @@ class ShardLifeTest {
         one.settle(1);
         one.put(100, 200);
         one.settle(1);
-        assertThat(one.shard.historyFrom(99)).isEqualTo(new Shard.History(99, 0, 0));
+        assertThat(one.shard.historyFrom(99)).isEqualTo(new Shard.History(99, 0, 0, 0));
         for (int round = 0; round < 50; round++) {
             one.put(0, 10);
             one.settle(2);
         }
         one.shard.commit();
+        one.shard.weighHistory();
+        one.background.runAll();
         Shard.History whole = one.shard.historyFrom(-1);
         assertThat(whole.seqNo()).isEqualTo(99);
         assertThat(whole.rows()).isEqualTo(500);
