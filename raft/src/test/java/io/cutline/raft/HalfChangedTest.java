@@ -1,5 +1,6 @@
 package io.cutline.raft;
 
+import static io.cutline.raft.MoveTest.change;
 import static io.cutline.raft.TestGroup.eventually;
 import static io.cutline.raft.TestGroup.throughout;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +10,7 @@ import io.cutline.raft.recovery.Roll;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -30,7 +32,7 @@ class HalfChangedTest {
         try (TestGroup group = new TestGroup(folder, "a")) {
             group.write(3 * RatisProperties.BATCH_BYTES / EntryChunk.MAX_BYTES, EntryChunk.MAX_BYTES - 100);
             group.start("b", "c");
-            group.leader().replica.changeMembers(THREE).join();
+            change(group::leader, THREE);
             group.assertWhole();
             group.leader("b");
             group.stop("a");
@@ -62,7 +64,7 @@ class HalfChangedTest {
                     group.writeAtOnce(1);
                 }
             };
-            leader.replica.changeMembers(List.of("a", "b"));
+            beginChangeAtA(group, List.of("a", "b"));
             eventually().until(() -> isChanging(group, "b") && leader.role() != RaftReplica.Role.LEADER);
             group.stop("a");
             group.wipe("a");
@@ -95,7 +97,7 @@ class HalfChangedTest {
         try (TestGroup group = new TestGroup(folder, "a", "b")) {
             backUp(group, "b");
             group.start("c", "d");
-            group.leader("b").replica.changeMembers(members).join();
+            change(group, "b", members);
             group.stop("a");
             group.assertWhole();
             group.stop("b", "c", "d");
@@ -121,7 +123,7 @@ class HalfChangedTest {
         try (TestGroup group = new TestGroup(folder, "a", "b")) {
             backUp(group, "a", "b");
             group.start("c");
-            group.leader().replica.changeMembers(THREE).join();
+            change(group::leader, THREE);
             group.assertWhole();
             group.stop("a", "b", "c");
 
@@ -171,7 +173,7 @@ class HalfChangedTest {
     void aReplicaIsNotRefilledWithTheEntryThatHalfAddedIt() throws IOException {
         try (TestGroup group = new TestGroup(folder, "a", "b")) {
             group.start("c");
-            group.leader("a").replica.changeMembers(THREE).join();
+            change(group, "a", THREE);
             group.assertWhole();
             group.stop("c");
             group.wipe("c");
@@ -192,7 +194,7 @@ class HalfChangedTest {
         List<String> target = List.of("a", "b", "d");
         try (TestGroup group = new TestGroup(folder, "a", "b", "c")) {
             group.start("d");
-            group.leader("a").replica.changeMembers(target).join();
+            change(group, "a", target);
             group.stop("c");
             group.assertWhole();
             group.stop("b", "d");
@@ -207,7 +209,7 @@ class HalfChangedTest {
     /** Leaves the change half made in every log, and b cut off. */
     static void stopTheLeaderWhileItRemovesD(TestGroup group) {
         group.assertWhole();
-        TestGroup.Node leader = group.leader("a");
+        group.leader("a");
         group.beforeAppendTo = (node, entries) -> {
             if (!node.equals("b") && holdsAChange(entries)) {
                 group.cut(node, "a");
@@ -215,9 +217,20 @@ class HalfChangedTest {
                 group.cut("b", node);
             }
         };
-        leader.replica.changeMembers(THREE);
+        beginChangeAtA(group, THREE);
         eventually().until(() -> Stream.of("b", "c", "d").allMatch(node -> isChanging(group, node)));
         group.stop("a");
+    }
+
+    /** A stall may cost a its lead, or its voters' answers, before it has logged the change. Then it is asked again. */
+    private static void beginChangeAtA(TestGroup group, List<String> members) {
+        eventually().ignoreExceptions().until(() -> {
+            if (!isChanging(group, "a")) {
+                CompletableFuture<Void> change = group.leader("a").replica.changeMembers(members);
+                eventually().until(() -> change.isDone() || isChanging(group, "a"));
+            }
+            return isChanging(group, "a");
+        });
     }
 
     private static void backUp(TestGroup group, String... names) throws IOException {

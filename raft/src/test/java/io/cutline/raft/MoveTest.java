@@ -171,7 +171,7 @@ class MoveTest {
     }
 
     /** Asks again after a failure, as the replica's owner does. */
-    private static void change(Supplier<TestGroup.Node> leader, List<String> members) {
+    static void change(Supplier<TestGroup.Node> leader, List<String> members) {
         eventually().ignoreExceptions().until(() -> {
             leader.get().replica.changeMembers(members).join();
             return true;
