@@ -40,3 +40,6 @@ No program could tell these (`expectedToFail…` in `DataFileTest`), since each 
 To ask about each would refuse every table of text, every price that ends in 0, and every daily file. Those load rightly at fd08bf64, and are far more common than their doubles, so users would lose. `--type`, `--columns`, `--date-format` and `--id` say what is meant.
 
 With `--id`, a user who may not query gets no check for an edition that was loaded without it.
+
+**Knowing a file by its keys is incomplete.** A model's independent test doubled corrected tables with a key of several columns, with zip codes as the key, and with a column called `rate_per_hour`
+(`repro/load_doubles_a_corrected_table.py`). The look-up compares each key column apart and takes any 1,000 rows, and a name with `hour` in it is taken for a key. No fix has been tried.

@@ -1,6 +1,6 @@
 # Values that were not written, or not yet, gave dynamic fields their types
 
-**Found by** a model's independent comparison with OpenSearch.
+**Found by** a model's independent comparison with OpenSearch. **It is open:** the fix below (6afe352f) was taken out.
 
 | how it showed | cause | fix |
 | --- | --- | --- |
@@ -9,12 +9,11 @@
 
 **Not chosen.** To send an update first, and map only if its shard asks, would let later writes of the document pass it.
 
-**Tests.** `FirstValuesTest`, whose three cases failed without the fix.
+**Why it was taken out.** A model's independent test found two outages in it, each worse than the bug. fd08bf64 has neither.
 
-**Cost.** A read for each update that has an unmapped field, unless it is its own upsert. If another writer creates or deletes the document just then, the update may get 429. A slice with new fields is parsed several times more. None of that was timed.
+- A field that only unused upserts have was never mapped, so each update of a document needed a round trip of its own. 5,000 took 89 s, against 0.6 (`repro/unused_upsert_field_stalls_bulks.py`).
+- A divided bulk held a write to a healthy index for 20 s, behind another's lost shard (`repro/divided_bulk_waits_for_a_lost_shard.py`).
 
-**Left.** These still type fields, since they might have been written:
+It also missed an update that fails its `if_seq_no`, the `doc` of an upsert that creates its document, and an update that follows a write of its document in one bulk.
 
-- The `doc` of an upsert that creates its document, though after the `upsert`. Otherwise all but one of racing upserts would get 429.
-- Both parts of an update whose document an earlier item of its slice writes.
-- An update that fails its `if_seq_no`.
+**Tests.** `FirstValuesTest` and `repro/unused_source_hides_a_division.py` are expected to fail.

@@ -27,7 +27,6 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Future;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -96,12 +95,8 @@ final class BulkWrites {
             room.ask();
             begun = true;
         }
-        used.forEach(part -> part.unreported = new ArrayDeque<>(part.writes.size()));
-        while (!used.isEmpty()) {
-            used.forEach(Part::send);
-            used.forEach(Part::await);
-            used.removeIf(part -> part.writes.isEmpty());
-        }
+        used.forEach(Part::send);
+        used.forEach(Part::await);
     }
 
     boolean hasErrors() {
@@ -171,10 +166,6 @@ final class BulkWrites {
         private final String name;
 
         private List<Write> writes = new ArrayList<>();
-
-        /** Those whose new fields must not be mapped until the writes under way have been applied. */
-        private List<Write> later = List.of();
-
         private Optional<IndexInfo> index = Optional.empty();
         private CompletableFuture<IndexInfo> mapped = new CompletableFuture<>();
         private CompletableFuture<List<WriteResult>> results;
@@ -206,23 +197,13 @@ final class BulkWrites {
                                 .filter(write -> !stopped.containsKey(shardOf(write)))
                                 .toList();
                 double share = room.shareOf(name);
-                Function<List<Write>, PendingWrites> pendingOf =
-                        all -> new PendingWrites(resolved, all, (to, some) -> documents.write(to, some, share));
+                var pending = new PendingWrites(resolved, sent, (to, some) -> documents.write(to, some, share));
                 if (hasPutOff && putOff.isPresent()) {
                     targets.coverSearchForFields(request, sent);
-                    results = pendingOf
-                            .apply(sent)
-                            .sendWhatNeedNotWait(putOff.get().get());
+                    results = pending.sendWhatNeedNotWait(putOff.get().get());
                     return;
                 }
-                WriteTargets.Offer offer = targets.offerNewFields(request, resolved, sent);
-                mapped = offer.mapped();
-                PendingWrites pending = pendingOf.apply(sent.subList(0, offer.writes()));
-                if (offer.writes() < sent.size()) {
-                    int end = writes.indexOf(sent.get(offer.writes()));
-                    later = writes.subList(end, writes.size());
-                    writes = writes.subList(0, end);
-                }
+                mapped = targets.withNewFields(request, resolved, sent);
                 results = putOff.isPresent()
                         ? pending.sendOrPutOff(mapped, PendingWrites.PATIENCE, putOff.get())
                         : pending.sendOnce(mapped, PendingWrites.PATIENCE);
@@ -237,6 +218,7 @@ final class BulkWrites {
                 index = Optional.of(mapped.resultNow());
             }
             Map<Integer, WriteResult> earlier = Map.copyOf(stopped);
+            unreported = new ArrayDeque<>(writes.size());
             for (Write write : writes) {
                 WriteResult stop = earlier.isEmpty() ? null : earlier.get(shardOf(write));
                 WriteResult result = stop == null ? answers.next() : stop;
@@ -251,8 +233,7 @@ final class BulkWrites {
                     index.ifPresent(_ -> stopped.putIfAbsent(shardOf(write), result));
                 }
             }
-            writes = new ArrayList<>(later);
-            later = List.of();
+            writes = new ArrayList<>();
             results = null;
         }
 

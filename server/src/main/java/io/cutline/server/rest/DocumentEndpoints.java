@@ -119,11 +119,10 @@ public final class DocumentEndpoints {
                         Optional.ofNullable(request.segment("id")),
                         request.body(),
                         Conditions.of(action, request::param)));
-        IndexInfo index = targets.offerNewFields(
+        IndexInfo index = targets.withNewFields(
                         request,
                         targets.resolve(request, request.segment("index"), _ -> WriteTargets.createsIndex(write)),
                         List.of(write))
-                .mapped()
                 .join();
         WriteResult result = documents.write(index, List.of(write)).join().getFirst();
         if (result instanceof WriteResult.Failed(ErrorCode code, String reason)) {

@@ -8,7 +8,6 @@ import io.cutline.core.access.Audit;
 import io.cutline.core.access.Right;
 import io.cutline.core.data.Mapping;
 import io.cutline.net.state.Admin;
-import io.cutline.net.state.Asker;
 import io.cutline.net.state.Catalog;
 import io.cutline.net.state.ClusterState;
 import io.cutline.net.state.IndexInfo;
@@ -50,11 +49,6 @@ record WriteTargets(Catalog catalog, Documents documents, Admin admin) {
                     || !bringAbout(request, name, CutlineException.of(e).code(), mayCreate)) {
                 throw e;
             }
-            index = documents.resolveForWrites(name).join();
-        }
-        if (!index.isWhole() && !RestoreKey.isIn(request)) {
-            // This node may have missed the end of the restore.
-            catalog.sync().join();
             index = documents.resolveForWrites(name).join();
         }
         request.caller().requireBehind(name, Right.WRITE, index.name());
@@ -127,32 +121,15 @@ record WriteTargets(Catalog catalog, Documents documents, Admin admin) {
         }
     }
 
-    /** @param writes how many of the first writes it is for. The rest need an offer of their own, once those have their results */
-    record Offer(int writes, CompletableFuture<IndexInfo> mapped) {}
-
     /**
      * Of writers that bring one new field at once, the first to reach the metadata decides its type. Each then sends its writes
      * with a mapping that has the field, so no group has to be told of it beforehand.
      */
-    Offer offerNewFields(Request request, IndexInfo index, List<Write> writes) {
+    CompletableFuture<IndexInfo> withNewFields(Request request, IndexInfo index, List<Write> writes) {
         if (!index.mapping().dynamic().containsValue(Mapping.Dynamic.TRUE)) {
-            return new Offer(writes.size(), CompletableFuture.completedFuture(index));
+            return CompletableFuture.completedFuture(index);
         }
         coverSearchForFields(request, writes);
-        List<Mapping.Field> found = NewFields.of(index.mapping(), writes);
-        if (found.isEmpty()) {
-            return new Offer(writes.size(), CompletableFuture.completedFuture(index));
-        }
-        List<Write> first = writes.subList(0, NewFields.mappableAtOnce(index.mapping(), found, writes));
-        Asker asker = Asker.current();
-        return new Offer(
-                first.size(),
-                CompletableFuture.supplyAsync(
-                                () -> new UsedSources(documents, index).of(first), Thread::startVirtualThread)
-                        .thenCompose(used -> asker.call(() -> offer(request, index, used))));
-    }
-
-    private CompletableFuture<IndexInfo> offer(Request request, IndexInfo index, List<Write> writes) {
         List<Mapping.Field> found = NewFields.of(index.mapping(), writes);
         if (found.isEmpty()) {
             return CompletableFuture.completedFuture(index);

@@ -64,60 +64,17 @@ public final class NewFields {
     public static List<Mapping.Field> of(Mapping mapping, List<Write> writes) {
         NewFields finder = new NewFields(mapping);
         for (Write write : writes) {
-            finder = finder.after(write);
+            for (byte[] source : write.sources()) {
+                try {
+                    List<Mapping.Field> found = finder.in(source);
+                    finder = found.isEmpty() ? finder : new NewFields(finder.grownToFit(found, source));
+                } catch (CutlineException _) {
+                    // Its shard finds the same fault, and reports it.
+                }
+            }
         }
         List<Mapping.Field> all = finder.mapping.fields();
         return List.copyOf(all.subList(mapping.fields().size(), all.size()));
-    }
-
-    /**
-     * How many of the first writes may have their fields mapped before any is sent: none is then refused for a later one's field, as an
-     * empty object would be for a number.
-     *
-     * @param found what {@link #of} gives for all of them
-     */
-    public static int mappableAtOnce(Mapping mapping, List<Mapping.Field> found, List<Write> writes) {
-        NewFields last = new NewFields(mapping.with(found));
-        NewFields finder = new NewFields(mapping);
-        boolean isAnyAtRisk = false;
-        for (int i = 0; i < writes.size() && finder.size() < last.size(); i++) {
-            NewFields next = finder.after(writes.get(i));
-            if (isAnyAtRisk && next.size() > finder.size()) {
-                return i;
-            }
-            isAnyAtRisk |=
-                    writes.get(i).sources().stream().anyMatch(source -> !last.takes(source) && next.takes(source));
-            finder = next;
-        }
-        return writes.size();
-    }
-
-    private int size() {
-        return mapping.fields().size();
-    }
-
-    private NewFields after(Write write) {
-        NewFields finder = this;
-        for (byte[] source : write.sources()) {
-            try {
-                List<Mapping.Field> found = finder.in(source);
-                finder = found.isEmpty() ? finder : new NewFields(finder.grownToFit(found, source));
-            } catch (CutlineException _) {
-                // Its shard finds the same fault, and reports it.
-            }
-        }
-        return finder;
-    }
-
-    private boolean takes(byte[] source) {
-        try {
-            return !DocumentParser.read(source, paths.get(), Reading.Purpose.ACCEPT_COPY)
-                            .metUnmapped()
-                    || in(source).isEmpty();
-        } catch (RuntimeException _) {
-            // As on its shard, even a fault of the parser concerns only this document.
-            return false;
-        }
     }
 
     /** Tells the writes that cannot be sent until some field is mapped. */
