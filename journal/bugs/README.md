@@ -306,6 +306,8 @@ Every wait has an end, and a query keeps its cut while it waits.
 - 251: [Values that were not written, or not yet, gave dynamic fields their types](251-unwritten-values-type-fields.md)
 - 252: [A leader whose clock had stood still took a failed write](252-suspended-leader-takes-a-failed-write.md)
 - 253: [A deposed leader whose clock had stood still granted leases](253-suspended-leader-grants-leases.md)
+- 254: [Small updates ended a held cut beside large documents](254-small-updates-end-a-held-cut.md)
+- 255: [`HalfChangedTest` lost its leader on overloaded cores](255-half-changed-test-loses-its-leader.md)
 - [Buckets differed from OpenSearch's](buckets-unlike-opensearchs.md)
 - [A waiting request got 503 when a loss was accepted in its index](call-across-an-accepted-loss.md)
 - [A snapshot that was listed as failed turned into a success](failed-snapshot-turns-to-success.md)

@@ -149,6 +149,16 @@ class ResendSimulationTest {
 
     @Test
     void aLeaderWhoseClockStoodStillTakesNoFailedWrite() {
+        assertThat(writtenAfterAStop(Duration.ofSeconds(25))).containsExactly("first");
+    }
+
+    /** Its wall clock stopped too, and no peer has replied yet. */
+    @Test
+    void expectedToFailALeaderThatHasYetToNoticeAStopTakesNoFailedWrite() {
+        assertThat(writtenAfterAStop(Duration.ZERO)).contains("failed");
+    }
+
+    private List<String> writtenAfterAStop(Duration noticed) {
         Story story = new Story(1, false, List.of());
         story.write(story.documents, List.of("first"));
         story.sim.run(Duration.ofSeconds(2));
@@ -160,10 +170,9 @@ class ResendSimulationTest {
         assertThat(story.answers.get("failed")).isCompletedWithValueMatching(WriteResult.Failed.class::isInstance);
 
         leader.clock().runAt(1);
-        story.lostNanos = Duration.ofSeconds(25).toNanos();
+        story.lostNanos = noticed.toNanos();
         story.sim.run(Duration.ofSeconds(30));
-
-        assertThat(story.shards.get("n0").get(0).ids()).containsExactly("first");
+        return List.copyOf(story.shards.get("n0").get(0).ids());
     }
 
     @Test
