@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.net.state.GroupInfo;
 import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -31,14 +32,22 @@ class UnwritableDiskTest {
             String sick = group.members().getLast();
 
             // A dead link where its folder should be fails its log, and every attempt to open it again.
-            Path folder = cluster.folder(TestCluster.number(sick), group);
-            Files.move(folder, root.resolve("taken"));
-            Files.createSymbolicLink(folder, root.resolve("nowhere"));
+            replaceWithDeadLink(cluster.folder(TestCluster.number(sick), group));
             cluster.write("a", 40);
             eventually().until(() -> !cluster.groups("a").getFirst().isOn(sick));
             cluster.awaitGreen();
             cluster.assertNothingLost("a");
         }
+    }
+
+    /** No rename puts a link over a folder, and between the two steps the node may make the folder again. */
+    private void replaceWithDeadLink(Path folder) {
+        eventually().ignoreException(FileAlreadyExistsException.class).untilAsserted(() -> {
+            if (Files.exists(folder)) {
+                Files.move(folder, Files.createTempDirectory(root, "taken").resolve("replica"));
+            }
+            Files.createSymbolicLink(folder, root.resolve("nowhere"));
+        });
     }
 
     @Test

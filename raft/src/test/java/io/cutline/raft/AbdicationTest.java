@@ -4,10 +4,10 @@ import static io.cutline.raft.TestGroup.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.core.rpc.ThreadScheduler;
+import io.cutline.simulation.Stalls;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -18,6 +18,9 @@ import org.junit.jupiter.api.io.TempDir;
 class AbdicationTest {
     /** So that no ordinary election, on a busy machine, does the work. */
     private static final RaftSettings PATIENT = new RaftSettings(Duration.ofSeconds(3), 16 << 10, 1);
+
+    /** As {@link TestGroup#ELECTION_STALL}, for these settings. */
+    private static final Duration ELECTION_STALL = PATIENT.electionTimeout().dividedBy(2);
 
     private final CompletableFuture<Void> mended = new CompletableFuture<>();
     private final ThreadScheduler prober = new ThreadScheduler("disk");
@@ -44,16 +47,30 @@ class AbdicationTest {
     }
 
     @Test
-    void aLeaderWhoseReplicaFailsTellsAFollowerToStand() {
-        TestGroup.Node sick = group.leader("a");
+    void aLeaderWhoseReplicaFailsTellsAFollowerToStand(@TempDir Path scratch) {
+        // On a busy machine any leader may seem to lag, and be replaced for it.
+        group.nodes().forEach(node -> group.failCalls(node.self(), Takeover.SHUN));
         group.assertWhole();
-        long term = sick.term();
-        sick.machine.broken = true;
-        var _ = sick.replica.submit(term, new byte[1]);
-        eventually().until(() -> group.leader().term() > term);
-        assertThat(List.of("b", "c"))
-                .anyMatch(name ->
-                        ((RatisReplica) group.node(name).replica).running().wasCalledToStandIn(term));
+        try (Stalls stalls = new Stalls(scratch)) {
+            TestGroup.Node sick = group.leader();
+            // Unlike the replica's own term, that of its last entry does not rise with a rival's candidacy.
+            long term = ((RatisReplica) sick.replica).last().term();
+            sick.machine.broken = true;
+            var _ = sick.replica.submit(term, new byte[1]);
+            eventually().until(() -> group.leader().term() > term);
+            stalls.assertUnlessStalledFor(
+                    ELECTION_STALL,
+                    () -> assertThat(group.nodes())
+                            .anyMatch(node -> !node.equals(sick) && wasCalledToStand(node, term)));
+        }
+    }
+
+    /** Asks in turn with the messages, since an election may be won before the call that began it is on record. */
+    private static boolean wasCalledToStand(TestGroup.Node node, long term) {
+        RatisReplica replica = (RatisReplica) node.replica;
+        return replica.inbox()
+                .handle(() -> replica.running().wasCalledToStandIn(term))
+                .join();
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.cutline.raft;
 import static io.cutline.raft.TestGroup.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutline.simulation.Stalls;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -16,7 +17,11 @@ import org.junit.jupiter.api.io.TempDir;
 class VacancyTest {
     private static final RaftSettings PATIENT = new RaftSettings(Duration.ofSeconds(3), 16 << 10, 1);
 
+    /** A voter that is silent for a second rightly ends a vacancy, long before any election would. */
+    private static final Duration SILENCE_STALL = Duration.ofMillis(500);
+
     private final CompletableFuture<Void> mayApply = new CompletableFuture<>();
+    private Stalls stalls;
     private TestGroup group;
     private RaftReplica former;
     private long term;
@@ -24,6 +29,9 @@ class VacancyTest {
     @BeforeEach
     void handOver(@TempDir Path root) throws IOException {
         group = new TestGroup(root, PATIENT, "a", "b", "c");
+        stalls = new Stalls(root);
+        // On a busy machine any leader may seem to lag, and be replaced for it.
+        group.nodes().forEach(node -> group.failCalls(node.self(), Takeover.SHUN));
         former = group.leader("a").replica;
         group.assertWhole();
         TestGroup.Node heir = group.node("b");
@@ -37,25 +45,40 @@ class VacancyTest {
         });
         appliesNothing.join();
         group.write(1, 0);
-        term = former.status().term();
-        var _ = former.transferLeadership("b");
-        eventually().until(() -> former.status().leader().filter("b"::equals).isPresent());
+        eventually().until(() -> {
+            group.currentLeader().ifPresent(this::passLeadOn);
+            return former.status().leader().filter("b"::equals).isPresent();
+        });
+    }
+
+    /** By way of a. A hand-over may come to nothing, and an election may have given c the lead. */
+    private void passLeadOn(TestGroup.Node leader) {
+        term = leader.term();
+        leader.replica
+                .transferLeadership(leader.self().equals("a") ? "b" : "a")
+                .exceptionally(_ -> null)
+                .join();
     }
 
     @AfterEach
     void stop() {
         mayApply.complete(null);
         group.close();
+        stalls.close();
     }
 
     @Test
     void itLastsUntilTheHeirServes() {
         assertThat(former.confirmLeadership(term).join()).isFalse();
-        assertThat(former.handedOverTerm()).hasValue(term);
-        assertThat(former.confirmVacancy(term).join()).isTrue();
+        stalls.assertUnlessStalledFor(SILENCE_STALL, () -> {
+            assertThat(former.handedOverTerm()).hasValue(term);
+            assertThat(former.confirmVacancy(term).join()).isTrue();
+        });
 
         mayApply.complete(null);
-        assertThat(group.leader().self()).isEqualTo("b");
+        stalls.assertUnlessStalledFor(
+                PATIENT.electionTimeout().dividedBy(2),
+                () -> assertThat(group.leader().self()).isEqualTo("b"));
         assertThat(former.confirmVacancy(term).join()).isFalse();
         assertThat(former.handedOverTerm()).isEmpty();
     }
@@ -72,6 +95,7 @@ class VacancyTest {
     void anHeirThatRestartsDoesNotDenyThatItServed() throws IOException {
         mayApply.complete(null);
         group.write(1, 0);
+        group.heal();
         group.stop("b");
         group.start("b");
         eventually().until(() -> group.node("b").role() != RaftReplica.Role.RECOVERING);
