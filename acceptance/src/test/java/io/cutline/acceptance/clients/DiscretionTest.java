@@ -12,6 +12,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -94,10 +95,13 @@ class DiscretionTest {
 
     @Test
     void aDeletionThroughAnAliasEndsWithTheRightToThat() {
+        // At four a second these outlast both waits many times over, so only the lost right can end the deletion.
+        int documents = 4000;
+        Duration patience = Duration.ofMinutes(1);
         Login sweeper = cluster.user("sweeper", "'swept': 'write', 'swept_alias': 'write'");
         cluster.send(cluster.admin, "PUT /swept", "{'aliases': {'swept_alias': {}}}")
                 .require();
-        cluster.send(cluster.admin, "POST /swept/_bulk?refresh=true", "{'index': {}}\n{}\n".repeat(100))
+        cluster.send(cluster.admin, "POST /swept/_bulk?refresh=true", "{'index': {}}\n{}\n".repeat(documents))
                 .require();
         var deletion = CompletableFuture.supplyAsync(
                 () -> cluster.send(
@@ -105,14 +109,16 @@ class DiscretionTest {
                         "POST /swept_alias/_delete_by_query?scroll_size=1&requests_per_second=4",
                         "{'query': {'match_all': {}}}"),
                 Thread::startVirtualThread);
-        await().until(() -> cluster.send(cluster.admin, "GET /swept/_count", "")
-                        .require()
-                        .path("count")
-                        .asInt()
-                < 100);
+        await().atMost(patience)
+                .until(() -> cluster.send(cluster.admin, "GET /swept/_count", "")
+                                .require()
+                                .path("count")
+                                .asInt()
+                        < documents);
 
         sql(cluster.admin, "REVOKE WRITE ON swept_alias FROM sweeper");
 
+        assertThat(deletion).succeedsWithin(patience);
         assertThat(deletion.join().body()).contains("stopped after", "lacks the write right on [swept_alias]");
         cluster.send(cluster.admin, "DELETE /swept", "").require();
     }

@@ -116,6 +116,7 @@ class DocumentApiTest {
         second.get("/docs/_doc/" + generated).require();
     }
 
+    /** Keep them to what two entries hold. The node always sends updates a second time, but a third only if the clock allows. */
     @Test
     void updatesOfMoreThanOneEntryMayRewriteAreAllAppliedBeforeLaterWritesToTheirDocuments() {
         first.put("/rewritten", "{\"settings\": {\"number_of_shards\": 1}}").require();
