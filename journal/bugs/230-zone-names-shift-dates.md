@@ -15,8 +15,11 @@ A source that is read again, restored or imported gets the earlier builds' guess
 A model's independent test found that too (`repro/upgrade_turns_right_dates_into_null.py`), and that `ET` and `Pacific Time`, which name regions, were refused.
 It also found that a range's day with an abbreviation ended at midnight in UTC, so that a deletion took up to 23 hours too much (`repro/day_with_a_zone_name_ends_in_utc.py`). Such a day now ends by its own offset.
 
+A model's independent reading found that `Mountain Standard Time` in July had become -07:00. Java writes that for Phoenix, but Windows calls Denver so all year, and earlier builds read -06:00.
+So a `Standard Time` is ambiguous while its region has summer time, except for Australia's, which Windows names otherwise. `Arabian Standard Time` and `Samoa Standard Time` always are, since Windows means other regions by them.
+
 **Tests.** `DateReaderTest` and `ZoneEditionsTest.anAmbiguousDateIsRefusedOnlyIfItIsNew`.
 
-**Cost.** `CST`, `IST`, `AST` and rare abbreviations need an offset beside them. An earlier document whose abbreviation was misread moves to the right instant when it is updated, or restored from a backup.
+**Cost.** `CST`, `IST`, `AST`, rare abbreviations and those long names need an offset beside them. An earlier document whose abbreviation was misread moves to the right instant when it is updated, or restored from a backup.
 
 **Left.** Which names a format takes at all is still up to the JDK's locale data. `PST` and `BST` mean what they do in PostgreSQL, though Manila and Dhaka use them too.

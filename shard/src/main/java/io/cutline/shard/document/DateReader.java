@@ -28,6 +28,13 @@ final class DateReader {
     /** Each is in wide use for several offsets. */
     private static final Set<String> AMBIGUOUS = Set.of("AST", "CST", "IST");
 
+    /** Windows gives these names to other regions than the JDK does. */
+    private static final Pattern OF_TWO_REGIONS = Pattern.compile("(Arabian|Samoa) Standard Time");
+
+    /** Windows calls a region so in its summer too. It has other names for those of Australia. */
+    private static final Pattern ALSO_OF_A_REGION =
+            Pattern.compile("(?<!Australian (Eastern|Central|Western) )Standard Time");
+
     /** SQL lacks these, and only one place uses each. */
     private static final Set<String> OF_ONE_PLACE = Set.of("CAT", "MSK", "SGT", "WEST", "WIB", "WIT", "WITA");
 
@@ -98,7 +105,8 @@ final class DateReader {
     private Instant byName(String text, TemporalAccessor parts, ZoneId guessed) {
         List<String> words =
                 CAPITALS.matcher(text).results().map(MatchResult::group).toList();
-        if (words.stream().anyMatch(AMBIGUOUS::contains)) {
+        if (words.stream().anyMatch(AMBIGUOUS::contains)
+                || OF_TWO_REGIONS.matcher(text).find()) {
             return null;
         }
         Optional<ZoneOffset> fixed =
@@ -109,8 +117,9 @@ final class DateReader {
         DateTimeFormatter name = DateTimeFormatter.ofPattern(
                 words.stream().anyMatch(OF_ONE_PLACE::contains) ? "z" : "zzzz", formatter.getLocale());
         Instant local = DateParts.instantIn(ZoneOffset.UTC, parts);
-        // A name keeps its offset out of season, where some places use it all year.
-        for (int months = 0; local != null && months < 12; months += 3) {
+        // Out of season a name keeps its offset, unless it may as well mean the region's clocks.
+        int mostMonthsBack = ALSO_OF_A_REGION.matcher(text).find() ? 0 : 9;
+        for (int months = 0; local != null && months <= mostMonthsBack; months += 3) {
             LocalDateTime time = LocalDateTime.ofInstant(local, ZoneOffset.UTC).minusMonths(months);
             List<ZoneOffset> soNamed = Stream.concat(Stream.of(guessed), NEVER_GUESSED.stream())
                     .flatMap(region -> ZoneEdition.SHIPPED.of(region).getRules().getValidOffsets(time).stream()

@@ -41,7 +41,15 @@ class DateReaderTest {
             2024-07-15 12:00 CAT,                      2024-07-15T10:00:00Z
             2024-07-15 12:00 IST,
             2024-07-15 12:00 CST,
-            2024-07-15 12:00 Mountain Standard Time,   2024-07-15T19:00:00Z
+            2024-07-15 12:00 Mountain Standard Time,
+            2024-07-15 12:00 Eastern Standard Time,
+            2024-07-15 12:00 Central European Standard Time,
+            2024-01-15 12:00 New Zealand Standard Time,
+            2024-03-10 02:30 Pacific Standard Time,
+            2024-01-15 12:00 Arabian Standard Time,
+            2024-01-15 12:00 Samoa Standard Time,
+            2024-01-15 12:00 Mountain Standard Time,   2024-01-15T19:00:00Z
+            2024-01-15 12:00 Mountain Daylight Time,   2024-01-15T18:00:00Z
             2024-07-15 12:00 British Summer Time,      2024-07-15T11:00:00Z
             2024-07-15 12:00 India Standard Time,      2024-07-15T06:30:00Z
             2024-07-15 12:00 Greenwich Mean Time,      2024-07-15T12:00:00Z
@@ -78,7 +86,7 @@ class DateReaderTest {
                 "Europe/Athens",
                 "Europe/Moscow",
                 "America/Chicago",
-                "America/Phoenix",
+                "America/Denver",
                 "America/Sao_Paulo",
                 "America/Halifax",
                 "Asia/Shanghai",
@@ -99,6 +107,8 @@ class DateReaderTest {
 
     @Test
     void aReplayOfAnEarlierEntryGuessesAsItsFirstRunDid() {
+        assertThat(ZoneEdition.JDK.call(() -> new DateFormats(FORMAT).parse("2024-07-15 12:00 Mountain Standard Time")))
+                .contains(Instant.parse("2024-07-15T18:00:00Z"));
         assertThat(ZoneEdition.JDK.call(() -> new DateFormats(FORMAT).parse("2024-11-03T01:30[America/New_York]")))
                 .contains(Instant.parse("2024-11-03T05:30:00Z"));
     }
