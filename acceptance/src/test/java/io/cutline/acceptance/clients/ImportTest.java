@@ -293,15 +293,37 @@ class ImportTest {
                         source.put("/reborn/_doc/1?version_type=external&version=5", "{\"v\": 2}")
                                 .require();
                     } else if (body.contains("desc") && version.incrementAndGet() <= 2) {
-                        String path = "/reborn/_doc/busy?version_type=external&version=" + version;
-                        List.of(source, copy)
-                                .forEach(side -> side.put(path, "{}").require());
+                        putInBoth("/reborn/_doc/busy?version_type=external&version=" + version, "{}");
                     }
                 },
                 "--external-versions");
 
         assertThat(run.exitCode()).as(run.output()).isEqualTo(1);
         assertThat(run.output()).contains("differs: 1 has other values").doesNotContain("kept:");
+
+        AtomicInteger written = new AtomicInteger();
+        Program unmended = importThrough(
+                "reborn",
+                body -> {
+                    if (body.contains("desc") && written.incrementAndGet() <= 2) {
+                        putInBoth("/reborn/_doc/later" + written + "?version_type=external&version=1", "{}");
+                    }
+                },
+                "--external-versions");
+
+        assertThat(unmended.exitCode()).as(unmended.output()).isEqualTo(1);
+        assertThat(unmended.output())
+                .contains("differs: 1 has other values in the copy, at version 100", "above both sides'")
+                .doesNotContain("kept:");
+
+        putInBoth("/reborn/_doc/1?version_type=external&version=101", "{\"v\": 2}");
+        Program.run(Map.of(), command("reborn", "--external-versions")).require();
+        assertThat(copy.get("/reborn/_doc/1").json().at("/_source/v").asInt()).isEqualTo(2);
+        assertThat(progressFile("reborn")).doesNotExist();
+    }
+
+    private void putInBoth(String path, String document) {
+        List.of(source, copy).forEach(side -> side.put(path, document).require());
     }
 
     private void deleteByQuery(String index, String... ids) {

@@ -314,7 +314,8 @@ final class ImportCheck {
                 } else if (look < LOOKS && !(atRest && now.equals(then))) {
                     open.put(now.id(), now);
                 } else {
-                    System.err.println("differs: " + now);
+                    System.err.println(
+                            "differs: " + now + (now.versionHere() < 0 ? "" : ", at version " + now.versionHere()));
                     count++;
                 }
             }

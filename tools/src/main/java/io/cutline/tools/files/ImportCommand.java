@@ -160,9 +160,18 @@ public final class ImportCommand implements Callable<Integer> {
                 System.err.println(
                         "The copy differs from its source. Write or delete those documents on both sides, and run this again. "
                                 + "Until then " + copy.name() + " keeps its gc_deletes of " + UNTIL_IT_ENDS);
+                System.err.println(
+                        "An external version must be above both sides', and so must the document's later ones. "
+                                + "If its writer cannot go on from there, import into a new index, with --as.");
             }
-            progress.delete();
-            return agree && progress.state().rejected() == 0 ? 0 : 1;
+            if (agree && progress.state().rejected() == 0) {
+                progress.delete();
+                return 0;
+            }
+            // With a later start, the next run would take what differs now for older than the import, and might keep
+            // it.
+            progress.rewind(ranges(progress.state()::lastAtStart));
+            return 1;
         }
     }
 
@@ -263,7 +272,8 @@ public final class ImportCommand implements Callable<Integer> {
                         round.number() > 0 ? "" : " without rounds");
         source.refresh();
         var found = ImportProgress.find(file, between);
-        System.out.println(found.map(state -> "Going on after %,d documents".formatted(state.read()))
+        System.out.println(found.filter(state -> state.read() > 0)
+                .map(state -> "Going on after %,d documents".formatted(state.read()))
                 .orElse("Copying " + name));
         if (found.isEmpty()) {
             unchecked.clear();

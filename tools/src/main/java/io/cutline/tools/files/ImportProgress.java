@@ -11,8 +11,8 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * How far an import has come, kept in a file. It notes only what the cluster has acknowledged. To lose it costs time and nothing
- * else, so it is not synced. Thread-safe.
+ * How far an import has come, kept in a file. It notes only what the cluster has acknowledged. It is not synced. Without it, an
+ * import starts anew, and no longer knows what the source has written since its first run. Thread-safe.
  */
 final class ImportProgress {
     /** The documents of one shard whose sequence numbers are above {@code after}, up to {@code through}. */
@@ -62,6 +62,11 @@ final class ImportProgress {
 
     synchronized void addDifferences(long count) {
         save(new State(state.between(), state.ranges(), state.read(), state.rejected(), state.differing() + count));
+    }
+
+    /** The next run reads these ranges, and counts from nothing. */
+    synchronized void rewind(List<Range> ranges) {
+        save(new State(state.between(), ranges, 0, 0, 0));
     }
 
     private void save(State next) {
