@@ -18,6 +18,9 @@ It also found that a range's day with an abbreviation ended at midnight in UTC, 
 A model's independent reading found that `Mountain Standard Time` in July had become -07:00. Java writes that for Phoenix, but Windows calls Denver so all year, and earlier builds read -06:00.
 So a `Standard Time` is ambiguous while its region has summer time, except for Australia's, which Windows names otherwise. `Arabian Standard Time` and `Samoa Standard Time` always are, since Windows means other regions by them.
 
+Another model's test found that a day with both an offset and a name, such as `2024-07-15 GMT+0800`, lost the offset, in documents and in a deletion's bounds (`repro/day_drops_the_offset_beside_a_zone_name.py`).
+Without a time the JDK makes no instant, and `DateParts` went by the name's region. The day now begins and ends by its offset.
+
 **Tests.** `DateReaderTest` and `ZoneEditionsTest.anAmbiguousDateIsRefusedOnlyIfItIsNew`.
 
 **Cost.** `CST`, `IST`, `AST`, rare abbreviations and those long names need an offset beside them. An earlier document whose abbreviation was misread moves to the right instant when it is updated, or restored from a backup.

@@ -44,7 +44,11 @@ final class DateParts {
         // The format has gone by the JDK's rules.
         boolean isResolved = parts.isSupported(ChronoField.INSTANT_SECONDS)
                 && (zone.equals(named) || parts.isSupported(ChronoField.OFFSET_SECONDS));
-        return isResolved ? Instant.from(parts) : instantIn(zone, parts);
+        if (isResolved) {
+            return Instant.from(parts);
+        }
+        ZoneOffset written = parts.query(TemporalQueries.offset());
+        return instantIn(written == null || ZoneEdition.current() == ZoneEdition.JDK ? zone : written, parts);
     }
 
     /** The same, whatever zone the parts have. */

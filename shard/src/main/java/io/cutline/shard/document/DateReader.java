@@ -77,10 +77,16 @@ final class DateReader {
 
     /** What {@link #read} has given, on the clocks of the zone that the text has. */
     ZonedDateTime inItsZone(String text, ZoneId sent, Instant instant) {
-        if (ZoneEdition.current() == ZoneEdition.JDK || !namesAnOffset(text, sent)) {
-            return instant.atZone(ZoneEdition.current().of(sent));
+        ZonedDateTime inRegion = instant.atZone(ZoneEdition.current().of(sent));
+        if (ZoneEdition.current() == ZoneEdition.JDK) {
+            return inRegion;
         }
-        Instant local = DateParts.instantIn(ZoneOffset.UTC, formatter.parse(text));
+        TemporalAccessor parts = formatter.parse(text);
+        if (!namesAnOffset(text, sent)) {
+            ZoneOffset written = parts.query(TemporalQueries.offset());
+            return written == null || written.equals(inRegion.getOffset()) ? inRegion : instant.atZone(written);
+        }
+        Instant local = DateParts.instantIn(ZoneOffset.UTC, parts);
         return instant.atZone(ZoneOffset.ofTotalSeconds((int) instant.until(local, ChronoUnit.SECONDS)));
     }
 

@@ -3,6 +3,7 @@ package io.cutline.shard.document;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.core.expr.value.ZoneEdition;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -105,8 +106,27 @@ class DateReaderTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+            zZ,      GMT+0800,                2024-07-14T16:00:00Z
+            zZ,      GMT-0700,                2024-07-15T07:00:00Z
+            XXX z,   +08:00 CST,              2024-07-14T16:00:00Z
+            Z z,     +0530 IST,               2024-07-14T18:30:00Z
+            XXX z,   +01:00 BST,              2024-07-14T23:00:00Z
+            XXX z,   -07:00 MT,               2024-07-15T07:00:00Z
+            XXX VV,  -05:00 America/New_York, 2024-07-15T05:00:00Z
+            """)
+    void aDayGoesByTheOffsetBesideItsZonesName(String letters, String zone, Instant start) {
+        var dates = new DateText("yyyy-MM-dd " + letters, ZoneOffset.UTC);
+        assertThat(dates.parse("2024-07-15 " + zone, false)).contains(start);
+        assertThat(dates.parse("2024-07-15 " + zone, true))
+                .contains(start.plus(Duration.ofDays(1)).minusNanos(1));
+    }
+
     @Test
     void aReplayOfAnEarlierEntryGuessesAsItsFirstRunDid() {
+        assertThat(ZoneEdition.JDK.call(() -> new DateFormats("yyyy-MM-dd zZ").parse("2024-07-15 GMT+0800")))
+                .contains(Instant.parse("2024-07-15T00:00:00Z"));
         assertThat(ZoneEdition.JDK.call(() -> new DateFormats(FORMAT).parse("2024-07-15 12:00 Mountain Standard Time")))
                 .contains(Instant.parse("2024-07-15T18:00:00Z"));
         assertThat(ZoneEdition.JDK.call(() -> new DateFormats(FORMAT).parse("2024-11-03T01:30[America/New_York]")))
