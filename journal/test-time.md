@@ -28,3 +28,9 @@ b6c57f5b failed CI in some acceptance test, whose name was lost with the log. It
 - Classes ran in the file system's order and shared clusters. `JdbcTest` always failed after `LoadTest`, which left an index behind. Each class has its own cluster, and they run in alphabetical order.
 - OpenSearch, as the reference, once left a document off a page. `SearchTest` asks it for all hits, and takes the page itself.
 - A short fault check could draw no `latest` read, and so miss a planted bug. It deals the same mix from a deck, which gives up long streaks of one kind.
+
+Each test that needed OpenSearch copied its jars again, in place, under any that was running. Four at once failed three times to start it. They are now copied once.
+
+## Five JVMs
+
+The acceptance tests had grown to 31 minutes in four JVMs on 16 cores, beside 25 for the other modules. So up to five now run side by side.

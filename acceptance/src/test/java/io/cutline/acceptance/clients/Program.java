@@ -36,6 +36,11 @@ record Program(int exitCode, String output) {
         try (var turns = FileChannel.open(
                         jars.resolveSibling("maven.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
                 var _ = turns.lock()) {
+            // A second copy would rewrite the jars under a program that another test is running.
+            Path copied = jars.resolve("copied");
+            if (Files.exists(copied) && Files.mismatch(copied, Path.of(pom)) < 0) {
+                return jars + "/*";
+            }
             run(
                             Map.of(),
                             "mvn",
@@ -47,6 +52,7 @@ record Program(int exitCode, String output) {
                             "-Dmdep.prependGroupId",
                             "-DoutputDirectory=" + jars)
                     .require();
+            Files.write(copied, Files.readAllBytes(Path.of(pom)));
         }
         return jars + "/*";
     }
