@@ -16,4 +16,4 @@
 
 It also missed an update that fails its `if_seq_no`, the `doc` of an upsert that creates its document, and an update that follows a write of its document in one bulk.
 
-**Tests.** `FirstValuesTest` and `repro/unused_source_hides_a_division.py` are expected to fail.
+**Test.** `FirstValuesTest` is expected to fail.

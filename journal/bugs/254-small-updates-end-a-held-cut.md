@@ -21,3 +21,5 @@ Found by a model's independent test of writes. The [bound on held cuts](k65-held
 **The cost.** While the guess is over the node's room, each shard with old history rereads it, for at most half of the time. No format or message changed.
 
 **What is left.** Space does not come back at once. Large documents were rewritten at up to 10 MB/s among 100,000 small ones, on a disk of 2 GB. The average never ended the cut, and writes were refused after 1,207 MB. The weight ended it by 800 MB, but writes were still refused 40 s later. That load is too much for the disk: with no cut held they were refused after 2,166 MB.
+
+On a disk of 600 MB at 2 MB a second, writes were refused at 235 MB in one run with this fix, and not by 310 MB in another. Neither the code before it nor a run without a held cut was refused by then. That has no test.
