@@ -51,6 +51,11 @@ record WriteTargets(Catalog catalog, Documents documents, Admin admin) {
             }
             index = documents.resolveForWrites(name).join();
         }
+        if (!index.isWhole() && !RestoreKey.isIn(request)) {
+            // This node may have missed the end of the restore.
+            catalog.sync().join();
+            index = documents.resolveForWrites(name).join();
+        }
         request.caller().requireBehind(name, Right.WRITE, index.name());
         RestoreKey.requireMayWrite(request, index);
         return index;
