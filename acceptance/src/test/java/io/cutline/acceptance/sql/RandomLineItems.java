@@ -200,7 +200,8 @@ final class RandomLineItems {
                         money + " * " + whole(any()),
                         money + " * (1 + " + money(any()) + ")",
                         money + " - " + money(any()),
-                        "coalesce(" + money + ", 0)",
+                        // No amount is -7. A 0 would tie with 0.00, and a LIMIT may then keep either.
+                        "coalesce(" + money + ", -7)",
                         money + " * 1.190");
     }
 
