@@ -31,6 +31,11 @@ b6c57f5b failed CI in some acceptance test, whose name was lost with the log. It
 
 Each test that needed OpenSearch copied its jars again, in place, under any that was running. Four at once failed three times to start it. They are now copied once.
 
+80bd00fc failed CI twice over, with every row right.
+
+- `RandomPlansTest` asked that one of 100 star joins be divided among tasks. With projections dropped at random, 2.4 were on average, and none in 5 of 30 seeds. The plans now go on until one is, and each is still checked.
+- `RepeatedQueriesTest` ordered by `coalesce(price, 0)`, where 0 ties with 0.00 and a `LIMIT` may keep either. The stand-in is now -7, which still has another scale than the column.
+
 ## Five JVMs
 
 The acceptance tests had grown to 31 minutes in four JVMs on 16 cores, beside 25 for the other modules. So up to five now run side by side.

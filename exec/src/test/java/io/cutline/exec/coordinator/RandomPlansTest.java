@@ -12,7 +12,6 @@ import io.cutline.plan.logical.Plan;
 import io.cutline.shard.ProjectionMode;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +30,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 public class RandomPlansTest {
     private static final long SEED = Long.getLong("seed", System.nanoTime());
     private static final int PLANS = Integer.getInteger("plans", 400);
+    private static final int MOST_STARS = Math.max(PLANS, 3000);
     private static final Map<String, Integer> SIZES = new TreeMap<>(Map.of("big", 400, "middle", 130, "tiny", 9));
 
     @TempDir
@@ -230,22 +230,24 @@ public class RandomPlansTest {
             Cut cut = cluster.cut();
             Random faults = new Random(SEED);
             cluster.network.loseReplies((_, _) -> faults.nextInt(100) < lostPercent);
-            List<String> analyses = new ArrayList<>();
-            for (int i = 0; i < PLANS / 4; i++) {
+            String form = projections == ProjectionMode.OFF ? "concise" : "joined by a join index";
+            boolean joinedOnWorkers = false;
+            boolean divided = false;
+            boolean lacksAPath = true;
+            // As few as one plan in fifty is divided, so the plans go on until each path was taken.
+            for (int i = 0; i < (lacksAPath ? MOST_STARS : PLANS / 4); i++) {
                 if (i == PLANS / 8) {
                     cluster.load("middle", random.rows(SIZES.get("middle") / 2));
                 }
                 Engine engine = cluster.engine(random.any(TestCluster.NODES));
                 String name = "-Dseed=" + SEED + ", plan " + i;
-                analyses.add(check(engine, cluster.query(random.star(), cut), reference, name));
+                String analysis = check(engine, cluster.query(random.star(), cut), reference, name);
+                joinedOnWorkers |= analysis.contains(form) && analysis.contains("On workers: inner join");
+                divided |= analysis.contains("Task 2 of 2 of big");
+                lacksAPath = (numbering != KeyNumbering.OFF && !joinedOnWorkers) || (fanOut > 0 && !divided);
             }
-            assertThat(analyses.stream()
-                            .anyMatch(text -> text.contains(
-                                            projections == ProjectionMode.OFF ? "concise" : "joined by a join index")
-                                    && text.contains("On workers: inner join")))
-                    .isEqualTo(numbering != KeyNumbering.OFF);
-            assertThat(analyses.stream().anyMatch(text -> text.contains("Task 2 of 2 of big")))
-                    .isEqualTo(fanOut > 0);
+            assertThat(joinedOnWorkers).as("-Dseed=%d", SEED).isEqualTo(numbering != KeyNumbering.OFF);
+            assertThat(divided).as("-Dseed=%d", SEED).isEqualTo(fanOut > 0);
             cluster.awaitIdle();
         }
     }
