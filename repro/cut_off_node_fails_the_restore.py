@@ -7,62 +7,25 @@ the metadata so, which takes its word, though it has had no part in the restore 
 
 With the argument `control` the node is killed for that time, and not cut off."""
 
-import http.client
-import http.server
 import os
 import sys
 import time
-import urllib.parse
 from typing import Any
 
-from lib import PORT, Cluster, brief, say, spawn
+from bucket import Bucket, repository, serve
+from lib import PORT, Cluster, brief, say
 from links import Links
 from verdict import end, must
 
 CONTROL = sys.argv[1:] == ["control"]
 S3, VICTIM = 3, 2  # The relay takes the store for a fourth node.
-blobs: dict[Any, Any]
-reads: list[Any]
-blobs, reads = {}, []
+S3_PORT = PORT + 3 * S3 + 2
+reads: list[float] = []
 
 
-class Store(http.server.BaseHTTPRequestHandler):
-    protocol_version = "HTTP/1.1"
-
-    def answer(self, status: Any, body: Any = b"") -> None:
-        self.send_response(status)
-        self.send_header("Content-Length", str(len(body)))
-        self.end_headers()
-        self.wfile.write(body)
-
-    def key(self) -> Any:
-        return urllib.parse.unquote(self.path).removeprefix("/bucket/")
-
-    def do_PUT(self) -> None:
-        blobs[self.key()] = self.rfile.read(int(self.headers["Content-Length"]))
-        self.answer(200)
-
-    def do_DELETE(self) -> None:
-        blobs.pop(self.key(), None)
-        self.answer(204)
-
-    def do_GET(self) -> None:
-        query = urllib.parse.parse_qs(urllib.parse.urlparse(self.path).query)
-        if "prefix" in query:
-            found = "".join(
-                f"<Contents><Key>{k}</Key><Size>{len(v)}</Size></Contents>"
-                for k, v in sorted(blobs.copy().items())
-                if k.startswith(query["prefix"][0])
-            )
-            self.answer(200, f"<ListBucketResult><IsTruncated>false</IsTruncated>{found}</ListBucketResult>".encode())
-        elif self.key() in blobs:
-            reads.append(time.time())
-            self.answer(200, blobs[self.key()])
-        else:
-            self.answer(404, b"<Error><Code>NoSuchKey</Code></Error>")
-
-    def log_message(self, *_: Any) -> None:
-        pass
+class Store(Bucket):
+    def serving(self, blob: bytes) -> None:
+        reads.append(time.time())
 
 
 class Network(Links):
@@ -80,27 +43,10 @@ class Network(Links):
 
 
 def register(c: Cluster, rate: Any) -> None:
-    must(
-        "register",
-        c.call(
-            0,
-            "PUT",
-            "/_snapshot/r",
-            {
-                "type": "s3",
-                "settings": {
-                    "bucket": "bucket",
-                    "endpoint": f"http://127.0.0.1:{PORT + 3 * S3 + 2}",
-                    "access_key": "made-up",
-                    "secret_key": "made-up-too",
-                    "max_restore_bytes_per_sec": rate,
-                },
-            },
-        ),
-    )
+    must("register", c.call(0, "PUT", "/_snapshot/r", repository(S3_PORT, max_restore_bytes_per_sec=rate)))
 
 
-spawn(http.server.ThreadingHTTPServer(("127.0.0.1", PORT + 3 * S3 + 2), Store).serve_forever)
+serve(Store, S3_PORT)
 network = Network(4)
 with Cluster(3, "512m") as c:
     must(

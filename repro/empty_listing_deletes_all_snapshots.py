@@ -7,67 +7,32 @@ that there is no snapshot, and deletes every piece of today's, which can no long
 It is fine if the deletion fails, or leaves files. With the argument `control` the gateway sends its page with 503. With `empty` it sends no body.
 """
 
-import http.client
-import http.server
 import sys
-import urllib.parse
 from typing import Any
 
-from lib import PORT, Cluster, brief, say, spawn
+from bucket import Bucket, blobs, repository, serve
+from lib import Cluster, brief, say
 
-blobs: dict[Any, Any]
-blobs, armed, bad_answers = {}, False, 0
+armed, bad_answers = False, 0
 
 
-class Store(http.server.BaseHTTPRequestHandler):
-    protocol_version = "HTTP/1.1"
-
-    def answer(self, status: Any, body: Any = b"") -> None:
-        self.send_response(status)
-        self.send_header("Content-Length", str(len(body)))
-        self.end_headers()
-        self.wfile.write(body)
-
-    def key(self) -> Any:
-        return urllib.parse.unquote(self.path).removeprefix("/bucket/")
-
-    def do_PUT(self) -> None:
-        blobs[self.key()] = self.rfile.read(int(self.headers["Content-Length"]))
-        self.answer(200)
-
-    def do_DELETE(self) -> None:
-        blobs.pop(self.key(), None)
-        self.answer(204)
-
+class Store(Bucket):
     def do_GET(self) -> None:
-        global armed, bad_answers
-        query = urllib.parse.parse_qs(urllib.parse.urlparse(self.path).query)
+        global bad_answers
         if bad_answers:
             bad_answers -= 1
             self.answer(
                 503 if "control" in sys.argv else 200,
                 b"" if "empty" in sys.argv else b"<html><body>Back in a moment</body></html>",
             )
-        elif "prefix" in query:
-            if armed and query["prefix"] == ["data/"]:
-                armed, bad_answers = False, 2
-            found = "".join(
-                f"<Contents><Key>{k}</Key><Size>{len(v)}</Size></Contents>"
-                for k, v in sorted(blobs.copy().items())
-                if k.startswith(query["prefix"][0])
-            )
-            self.answer(
-                200,
-                f"<ListBucketResult><Name>bucket</Name><Prefix>{query['prefix'][0]}</Prefix><KeyCount>{found.count('<Key>')}</KeyCount>"
-                f"<IsTruncated>false</IsTruncated>{found}</ListBucketResult>".encode(),
-            )
-        elif self.key() in blobs:
-            self.answer(200, blobs[self.key()])
         else:
-            self.answer(404, b"<Error><Code>NoSuchKey</Code></Error>")
+            super().do_GET()
 
-    def log_message(self, *_: Any) -> None:
-        pass
+    def send_listing(self, prefix: str) -> None:
+        global armed, bad_answers
+        if armed and prefix == "data/":
+            armed, bad_answers = False, 2
+        super().send_listing(prefix)
 
 
 def must(reply: Any) -> None:
@@ -76,25 +41,10 @@ def must(reply: Any) -> None:
         sys.exit(2)
 
 
-spawn(http.server.ThreadingHTTPServer(("127.0.0.1", PORT + 100), Store).serve_forever)
+serve(Store)
 with Cluster(1, "512m") as c:
     c.create("orders", 2, {"n": "long"}, replicas=0)
-    must(
-        c.call(
-            0,
-            "PUT",
-            "/_snapshot/r",
-            {
-                "type": "s3",
-                "settings": {
-                    "bucket": "bucket",
-                    "endpoint": f"http://127.0.0.1:{PORT + 100}",
-                    "access_key": "made-up",
-                    "secret_key": "made-up-too",
-                },
-            },
-        )
-    )
+    must(c.call(0, "PUT", "/_snapshot/r", repository()))
     for name, count in (("yesterday", 500), ("today", 1000)):
         c.load("orders", count, lambda i: {"n": i})
         must(c.call(0, "PUT", f"/_snapshot/r/{name}?wait_for_completion", {}))

@@ -8,20 +8,16 @@ With the argument `control` the second error is left out.
 """
 
 import base64
-import http.client
-import http.server
 import os
 import sys
 import time
-import urllib.parse
 from typing import Any
 
-from lib import PORT, Cluster, brief, say, spawn
+from bucket import Bucket, blobs, repository, serve
+from lib import Cluster, brief, say
 
-blobs: dict[Any, Any]
-outages: list[Any]
-served: list[Any]
-blobs, served, outages = {}, [], []
+outages: list[float] = []
+served: list[float] = []
 restoring = False
 
 
@@ -36,46 +32,16 @@ def throttled() -> Any:
     return bool(outages) and now < outages[-1] + 5
 
 
-class Store(http.server.BaseHTTPRequestHandler):
-    protocol_version = "HTTP/1.1"
-
-    def answer(self, status: Any, body: Any = b"") -> None:
-        self.send_response(status)
-        self.send_header("Content-Length", str(len(body)))
-        self.end_headers()
-        self.wfile.write(body)
-
-    def key(self) -> Any:
-        return urllib.parse.unquote(self.path).removeprefix("/bucket/")
-
-    def do_PUT(self) -> None:
-        blobs[self.key()] = self.rfile.read(int(self.headers["Content-Length"]))
-        self.answer(200)
-
-    def do_DELETE(self) -> None:
-        blobs.pop(self.key(), None)
-        self.answer(204)
-
-    def do_GET(self) -> None:
-        query = urllib.parse.parse_qs(urllib.parse.urlparse(self.path).query)
-        if "prefix" in query:
-            found = "".join(
-                f"<Contents><Key>{k}</Key><Size>{len(v)}</Size></Contents>"
-                for k, v in sorted(blobs.copy().items())
-                if k.startswith(query["prefix"][0])
-            )
-            self.answer(200, f"<ListBucketResult><IsTruncated>false</IsTruncated>{found}</ListBucketResult>".encode())
-        elif throttled():
-            self.answer(503, b"<Error><Code>SlowDown</Code><Message>Later.</Message></Error>")
-        elif self.key() in blobs:
-            if len(blobs[self.key()]) > 1 << 20:
-                served.append(time.time())
-            self.answer(200, blobs[self.key()])
+class Store(Bucket):
+    def send_blob(self) -> None:
+        if throttled():
+            self.refuse(503, "SlowDown")
         else:
-            self.answer(404, b"<Error><Code>NoSuchKey</Code></Error>")
+            super().send_blob()
 
-    def log_message(self, *_: Any) -> None:
-        pass
+    def serving(self, blob: bytes) -> None:
+        if len(blob) > 1 << 20:
+            served.append(time.time())
 
 
 def must(reply: Any) -> None:
@@ -84,27 +50,11 @@ def must(reply: Any) -> None:
         sys.exit(2)
 
 
-spawn(http.server.ThreadingHTTPServer(("127.0.0.1", PORT + 100), Store).serve_forever)
+serve(Store)
 with Cluster(1, "768m") as c:
     c.create("orders", 1, {"n": "long"}, replicas=0)
     c.load("orders", 2000, lambda i: {"n": i, "scan": base64.b64encode(os.urandom(48_000)).decode()}, batch=50)
-    must(
-        c.call(
-            0,
-            "PUT",
-            "/_snapshot/r",
-            {
-                "type": "s3",
-                "settings": {
-                    "bucket": "bucket",
-                    "endpoint": f"http://127.0.0.1:{PORT + 100}",
-                    "access_key": "made-up",
-                    "secret_key": "made-up-too",
-                    "max_restore_bytes_per_sec": "1mb",
-                },
-            },
-        )
-    )
+    must(c.call(0, "PUT", "/_snapshot/r", repository(max_restore_bytes_per_sec="1mb")))
     must(c.call(0, "PUT", "/_snapshot/r/s?wait_for_completion", {}))
     say(f"the snapshot has {sum(map(len, blobs.values())) >> 20} MB")
     restoring = True
