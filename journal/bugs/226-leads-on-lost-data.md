@@ -41,8 +41,20 @@ Each test failed without its fix.
 | After a clean stop, an only replica stayed closed at a new address | It had sat out the node's last run, whose stop replaced the token that its note named | The node keeps the tokens of standing notes, in `node.stops` | `MovedReplicaTest.aNoteOutlasts…` |
 | A `cluster start` failed, and so stopped its nodes, if another had just founded the cluster | It took any refusal for a failure | It goes on if the node is in a cluster | `ClusterCommandTest`, with a stand-in for the node |
 
+## A slow link to S3 failed a snapshot
+
+**How it showed.** At 100 KB a second, with a reason and nothing lost (`repro/slow_link_to_s3_fails_a_snapshot.py`).
+
+**Cause.** A piece of 8 MB got 60 s, and a node that finished none for 90 s counted as hung. A restore's pieces had the same 60 s.
+
+**Fix.** Both limits go by the bytes that move. `WatchedHttp` takes the place of the SDK's two timeouts: a call gets 30 s for each 16 KB that it reads, and 60 for each that it sends.
+Each such step also shows that the node does not hang, and ends a copy that is no longer wanted. A limit that grows with the piece was not chosen, since a dead connection would then hold its stream for as long.
+
+**Tests.** `SlowLinkTest`, and the script.
+
+**Cost.** A store that takes connections and reads nothing from them fails a write after six minutes, where it took three, and the node's 90 s do not cut that short.
+
 ## Left
 
 - `accept-data-loss` does not go on from such a newcomer, nor from a replica in `forgotten/`. Health names both, and `cutline salvage` reads them.
-- A link to S3 of 100 KB a second fails a snapshot, with a reason and nothing lost (`repro/slow_link_to_s3_fails_a_snapshot.py`). A piece of 8 MB gets 60 s, four go at once, and a node that finishes none for 90 s counts as hung.
-  Both limits would have to go by the bytes that move. That was not tried.
+- A call to S3 still fails if what it has handed to the network's buffers takes over 60 s to leave them, as behind a proxy that takes a whole piece at once and has a slow link.

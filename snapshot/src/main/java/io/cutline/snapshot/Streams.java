@@ -5,6 +5,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.cpu.Deferrable;
 import io.cutline.snapshot.archive.Piece;
+import io.cutline.snapshot.store.BlobStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -58,7 +59,8 @@ final class Streams {
             AtomicReference<T> result = new AtomicReference<>();
             new Deferrable(cpu, () -> System.nanoTime() - dueNanos.get() > 0, () -> {
                         try {
-                            result.set(copy.apply(pace));
+                            result.set(ScopedValue.where(BlobStore.ON_PROGRESS, () -> goOn(wanted))
+                                    .call(() -> copy.apply(pace)));
                         } catch (IOException e) {
                             throw new UncheckedIOException(e);
                         }
@@ -74,14 +76,18 @@ final class Streams {
 
     private void await(DoubleSupplier bytesPerSecond, int bytes, BooleanSupplier wanted) {
         while (true) {
-            require(wanted);
-            aliveNanos = System.nanoTime();
+            goOn(wanted);
             if (limiters.computeIfAbsent(bytesPerSecond.getAsDouble(), RateLimiter::create)
                     .tryAcquire(bytes)) {
                 return;
             }
             LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(LOOK_AGAIN_MILLIS));
         }
+    }
+
+    private void goOn(BooleanSupplier wanted) {
+        require(wanted);
+        aliveNanos = System.nanoTime();
     }
 
     private static void require(BooleanSupplier wanted) {

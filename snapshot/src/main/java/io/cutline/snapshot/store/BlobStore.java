@@ -8,6 +8,9 @@ import org.apache.lucene.util.IOFunction;
 
 /** Blobs by key. Each call sees every change that ended before it began, on whichever node. Thread-safe. */
 public interface BlobStore {
+    /** If the caller has bound it, a store across a network runs it as a blob's bytes move. Its CancellationException ends the call. */
+    ScopedValue<Runnable> ON_PROGRESS = ScopedValue.newInstance();
+
     /** Durably, and all at once. */
     void write(String key, byte[] bytes, int length) throws IOException;
 

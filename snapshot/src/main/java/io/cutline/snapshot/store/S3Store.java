@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.CancellationException;
 import java.util.function.Supplier;
 import javax.xml.stream.XMLStreamException;
 import org.apache.lucene.util.IOFunction;
@@ -45,11 +46,11 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** The keys of one bucket that have a prefix. Nothing is left to the SDK's defaults that could make it call any host but the endpoint. */
 final class S3Store implements BlobStore {
-    /** For all clients, which then hold nothing that must be closed. */
-    private static final Supplier<SdkHttpClient> HTTP = Suppliers.memoize(() ->
-            Apache5HttpClient.builder().connectionTimeout(Duration.ofSeconds(5)).build());
+    private static final Duration STEP_LIMIT = Duration.ofSeconds(30);
 
-    private static final Duration ATTEMPT_LIMIT = Duration.ofSeconds(60);
+    /** For all clients, which then hold nothing that must be closed. */
+    private static final Supplier<SdkHttpClient> HTTP = Suppliers.memoize(() -> http(STEP_LIMIT));
+
     private static final int ATTEMPTS = 6;
 
     /** S3 asks its clients to slow down for seconds at a time. The SDK's own pauses may add up to almost nothing, and these to at least 7 s. */
@@ -62,6 +63,10 @@ final class S3Store implements BlobStore {
     private final List<String> secrets;
 
     S3Store(RepositorySettings settings) {
+        this(settings, HTTP.get());
+    }
+
+    S3Store(RepositorySettings settings, SdkHttpClient http) {
         bucket = settings.required("bucket");
         prefix = settings.text("base_path")
                 .map(CharMatcher.is('/')::trimFrom)
@@ -73,7 +78,7 @@ final class S3Store implements BlobStore {
                 .toList();
         Optional<URI> endpoint = settings.endpoint();
         S3ClientBuilder builder = S3Client.builder()
-                .httpClient(HTTP.get())
+                .httpClient(http)
                 .defaultsMode(DefaultsMode.STANDARD)
                 .region(Region.of(settings.text("region").orElse("us-east-1")))
                 .credentialsProvider(credentialsIn(settings))
@@ -84,14 +89,21 @@ final class S3Store implements BlobStore {
                 .serviceConfiguration(s3 -> s3.chunkedEncodingEnabled(false))
                 .overrideConfiguration(
                         sdk -> sdk.defaultProfileFile(ProfileFile.aggregator().build())
-                                .apiCallAttemptTimeout(ATTEMPT_LIMIT)
-                                .apiCallTimeout(ATTEMPT_LIMIT.multipliedBy(3))
                                 .addExecutionInterceptor(new WholeListings())
                                 .retryStrategy(retries -> retries.maxAttempts(ATTEMPTS)
                                         .retryOnException(S3Store::isCutShort)
                                         .throttlingBackoffStrategy(WHEN_THROTTLED)));
         endpoint.ifPresent(builder::endpointOverride);
         client = builder.build();
+    }
+
+    static SdkHttpClient http(Duration stepLimit) {
+        return new WatchedHttp(
+                Apache5HttpClient.builder()
+                        .connectionTimeout(Duration.ofSeconds(5))
+                        .socketTimeout(WatchedHttp.afterSending(stepLimit))
+                        .build(),
+                stepLimit);
     }
 
     private static AwsCredentialsProvider credentialsIn(RepositorySettings settings) {
@@ -203,6 +215,9 @@ final class S3Store implements BlobStore {
         try {
             return request.get();
         } catch (RuntimeException e) {
+            if (Throwables.getRootCause(e) instanceof CancellationException unwanted) {
+                throw unwanted;
+            }
             String message = String.valueOf(e.getMessage());
             for (String secret : secrets) {
                 message = message.replace(secret, "***");

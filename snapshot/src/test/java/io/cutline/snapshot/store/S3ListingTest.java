@@ -14,6 +14,7 @@ import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import org.apache.lucene.util.IOFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -56,14 +57,21 @@ class S3ListingTest {
     }
 
     private static <T> T against(HttpHandler handler, IOFunction<BlobStore, T> call) throws IOException {
+        return against(handler, S3Store::new, call);
+    }
+
+    static <T> T against(
+            HttpHandler handler, Function<RepositorySettings, BlobStore> open, IOFunction<BlobStore, T> call)
+            throws IOException {
         HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
         server.createContext("/", handler);
+        server.setExecutor(Thread.ofPlatform().daemon()::start);
         server.start();
         try {
             String endpoint = "http://127.0.0.1:" + server.getAddress().getPort();
             Map<String, String> settings =
                     Map.of("bucket", "bucket", "endpoint", endpoint, "access_key", "ACCESS", "secret_key", "SECRET");
-            return call.apply(new BlobStores(Optional.empty()).open(new Repository("r", "s3", settings)));
+            return call.apply(open.apply(new RepositorySettings(new Repository("r", "s3", settings))));
         } finally {
             server.stop(0);
         }
