@@ -4,32 +4,22 @@ import static io.cutline.raft.TestGroup.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.core.rpc.ThreadScheduler;
-import io.cutline.simulation.Stalls;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Leaders whose disks hang, while their heartbeats go on. */
 class AbdicationTest {
-    /** So that no ordinary election, on a busy machine, does the work. */
-    private static final RaftSettings PATIENT = new RaftSettings(Duration.ofSeconds(3), 16 << 10, 1);
-
-    /** As {@link TestGroup#ELECTION_STALL}, for these settings. */
-    private static final Duration ELECTION_STALL = PATIENT.electionTimeout().dividedBy(2);
+    @TempDir
+    Path root;
 
     private final CompletableFuture<Void> mended = new CompletableFuture<>();
     private final ThreadScheduler prober = new ThreadScheduler("disk");
     private TestGroup group;
-
-    @BeforeEach
-    void start(@TempDir Path root) throws IOException {
-        group = new TestGroup(root, PATIENT, "a", "b", "c");
-    }
 
     @AfterEach
     void stop() {
@@ -39,7 +29,8 @@ class AbdicationTest {
     }
 
     @Test
-    void theLeadMovesThoughTheThreadThatTendsTheReplicaHangsToo() {
+    void theLeadMovesThoughTheThreadThatTendsTheReplicaHangsToo() throws IOException {
+        group = new TestGroup(root, TestGroup.PATIENT, "a", "b", "c");
         TestGroup.Node sick = group.leader("a");
         group.assertWhole();
         var _ = ((RatisReplica) sick.replica).inbox().handle(mended::join);
@@ -47,22 +38,16 @@ class AbdicationTest {
     }
 
     @Test
-    void aLeaderWhoseReplicaFailsTellsAFollowerToStand(@TempDir Path scratch) {
-        // On a busy machine any leader may seem to lag, and be replaced for it.
-        group.nodes().forEach(node -> group.failCalls(node.self(), Takeover.SHUN));
+    void aLeaderWhoseReplicaFailsTellsAFollowerToStand() throws IOException {
+        group = TestGroup.steady(root, Duration.ofSeconds(15), "a", "b", "c");
         group.assertWhole();
-        try (Stalls stalls = new Stalls(scratch)) {
-            TestGroup.Node sick = group.leader();
-            // Unlike the replica's own term, that of its last entry does not rise with a rival's candidacy.
-            long term = ((RatisReplica) sick.replica).last().term();
-            sick.machine.broken = true;
-            var _ = sick.replica.submit(term, new byte[1]);
-            eventually().until(() -> group.leader().term() > term);
-            stalls.assertUnlessStalledFor(
-                    ELECTION_STALL,
-                    () -> assertThat(group.nodes())
-                            .anyMatch(node -> !node.equals(sick) && wasCalledToStand(node, term)));
-        }
+        TestGroup.Node sick = group.leader();
+        // Unlike the replica's own term, that of its last entry does not rise with a rival's candidacy.
+        long term = ((RatisReplica) sick.replica).last().term();
+        sick.machine.broken = true;
+        var _ = sick.replica.submit(term, new byte[1]);
+        eventually().until(() -> group.leader().term() > term);
+        assertThat(group.nodes()).anyMatch(node -> !node.equals(sick) && wasCalledToStand(node, term));
     }
 
     /** Asks in turn with the messages, since an election may be won before the call that began it is on record. */
@@ -74,7 +59,8 @@ class AbdicationTest {
     }
 
     @Test
-    void andThoughTheLeaderNeverGotReady() {
+    void andThoughTheLeaderNeverGotReady() throws IOException {
+        group = new TestGroup(root, TestGroup.PATIENT, "a", "b", "c");
         TestGroup.Node leader = group.leader("b");
         TestGroup.Node sick = group.node("a");
         group.assertWhole();

@@ -1,6 +1,5 @@
 package io.cutline.raft;
 
-import static io.cutline.raft.MoveTest.change;
 import static io.cutline.raft.TestGroup.eventually;
 import static io.cutline.raft.TestGroup.throughout;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -32,7 +31,7 @@ class HalfChangedTest {
         try (TestGroup group = new TestGroup(folder, "a")) {
             group.write(3 * RatisProperties.BATCH_BYTES / EntryChunk.MAX_BYTES, EntryChunk.MAX_BYTES - 100);
             group.start("b", "c");
-            change(group::leader, THREE);
+            group.changeMembers(THREE);
             group.assertWhole();
             group.leader("b");
             group.stop("a");
@@ -97,7 +96,7 @@ class HalfChangedTest {
         try (TestGroup group = new TestGroup(folder, "a", "b")) {
             backUp(group, "b");
             group.start("c", "d");
-            change(group, "b", members);
+            group.changeMembersAt("b", members);
             group.stop("a");
             group.assertWhole();
             group.stop("b", "c", "d");
@@ -123,7 +122,7 @@ class HalfChangedTest {
         try (TestGroup group = new TestGroup(folder, "a", "b")) {
             backUp(group, "a", "b");
             group.start("c");
-            change(group::leader, THREE);
+            group.changeMembers(THREE);
             group.assertWhole();
             group.stop("a", "b", "c");
 
@@ -173,7 +172,7 @@ class HalfChangedTest {
     void aReplicaIsNotRefilledWithTheEntryThatHalfAddedIt() throws IOException {
         try (TestGroup group = new TestGroup(folder, "a", "b")) {
             group.start("c");
-            change(group, "a", THREE);
+            group.changeMembersAt("a", THREE);
             group.assertWhole();
             group.stop("c");
             group.wipe("c");
@@ -194,7 +193,7 @@ class HalfChangedTest {
         List<String> target = List.of("a", "b", "d");
         try (TestGroup group = new TestGroup(folder, "a", "b", "c")) {
             group.start("d");
-            change(group, "a", target);
+            group.changeMembersAt("a", target);
             group.stop("c");
             group.assertWhole();
             group.stop("b", "d");
@@ -224,7 +223,7 @@ class HalfChangedTest {
 
     /** A stall may cost a its lead, or its voters' answers, before it has logged the change. Then it is asked again. */
     private static void beginChangeAtA(TestGroup group, List<String> members) {
-        eventually().ignoreExceptions().until(() -> {
+        eventually().until(() -> {
             if (!isChanging(group, "a")) {
                 CompletableFuture<Void> change = group.leader("a").replica.changeMembers(members);
                 eventually().until(() -> change.isDone() || isChanging(group, "a"));

@@ -114,7 +114,7 @@ class LearnerTest {
         try (TestGroup group = new TestGroup(folder, "a", "b", "c")) {
             start(group, "x");
             group.assertWhole();
-            group.leader("a").replica.changeMembers(List.of("a", "b", "x")).join();
+            group.changeMembersAt("a", List.of("a", "b", "x"));
             group.nodes().forEach(node -> node.replica.expectLearners(List.of("c")));
             group.assertWhole();
             group.stop("a");

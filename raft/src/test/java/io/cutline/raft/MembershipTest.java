@@ -12,6 +12,7 @@ import io.cutline.raft.recovery.Voters;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -29,8 +30,28 @@ import org.junit.jupiter.params.provider.ValueSource;
 class MembershipTest {
     private static final List<String> FOUNDERS = List.of("a", "b", "c");
 
+    /** No longer, since Ratis takes a newcomer to have been silent for 1.4 of these, and gives up on it at 15 s. */
+    private static final Duration LONG_TIMEOUT = Duration.ofSeconds(6);
+
     @TempDir
     Path folder;
+
+    @Test
+    void aChangeTakesOneCallAndCostsTheLeaderNothing() throws IOException {
+        try (TestGroup group = TestGroup.steady(folder, LONG_TIMEOUT, "a")) {
+            group.start("b", "c", "d");
+            group.forbidTakeovers();
+            Node leader = group.leader();
+            long term = leader.term();
+            leader.replica.changeMembers(FOUNDERS).join();
+            group.stop("c");
+            leader.replica.changeMembers(List.of("a", "b", "d")).join();
+            leader.replica.changeMembers(List.of("a")).join();
+
+            assertThat(leader.replica.status().members()).containsExactly("a");
+            assertThat(group.leader().term()).isEqualTo(term);
+        }
+    }
 
     @Test
     void aDeadMemberIsReplacedFromASnapshotThatCarriesTheVoters() throws IOException {
@@ -39,7 +60,7 @@ class MembershipTest {
             group.stop("c");
             group.writeAndTruncate();
             group.start("d", FOUNDERS);
-            group.leader().replica.changeMembers(List.of("a", "b", "d")).join();
+            group.changeMembers(List.of("a", "b", "d"));
             group.assertWhole();
             assertThat(group.node("d").machine.installs).hasValue(1);
 
@@ -63,8 +84,8 @@ class MembershipTest {
             group.start("b", List.of("a"));
             Node old = group.leader();
             assertThatThrownBy(old.replica.changeMembers(List.of("b"))::join).hasMessageContaining("hand over first");
-            old.replica.changeMembers(List.of("a", "b")).join();
-            group.leader("b").replica.changeMembers(List.of("b")).join();
+            group.changeMembers(List.of("a", "b"));
+            group.changeMembersAt("b", List.of("b"));
             assertThat(group.node("b").replica.status().members()).containsExactly("b");
             throughout().until(() -> old.role() == Role.FOLLOWER && group.tryWrite(0));
             group.stop("a");
@@ -76,17 +97,17 @@ class MembershipTest {
     void aRemovedReplicaThatKeptRunningCanBeAddedAgain() throws IOException {
         try (TestGroup group = new TestGroup(folder, "a", "b", "c")) {
             group.assertWhole();
-            group.leader("a").replica.changeMembers(List.of("a", "b")).join();
+            group.changeMembersAt("a", List.of("a", "b"));
             throughout().until(() -> group.node("c").failures.isEmpty());
             group.write(3, 100);
-            group.leader().replica.changeMembers(FOUNDERS).join();
+            group.changeMembers(FOUNDERS);
             group.assertWhole();
         }
     }
 
     @Test
     void aChangeCannotBeCalledOffBehindItsBack() throws IOException {
-        try (TestGroup group = new TestGroup(folder, "a", "b", "c")) {
+        try (TestGroup group = TestGroup.steady(folder, LONG_TIMEOUT, "a", "b", "c")) {
             group.assertWhole();
             RaftReplica leader = group.leader().replica;
             List<String> four = List.of("a", "b", "c", "d");
@@ -124,7 +145,7 @@ class MembershipTest {
 
     @Test
     void theLeadIsNotHandedToAReplicaThatIsAway() throws IOException {
-        try (TestGroup group = new TestGroup(folder, "a", "b", "c")) {
+        try (TestGroup group = TestGroup.steady(folder, LONG_TIMEOUT, "a", "b", "c")) {
             group.assertWhole();
             Node leader = group.leader("a");
             group.stop("c");
@@ -143,7 +164,7 @@ class MembershipTest {
             group.start("b", List.of("a"));
             Path mark = group.log("b").root().resolve("committed");
             byte[] firstMark = Files.readAllBytes(mark);
-            group.leader().replica.changeMembers(List.of("a", "b")).join();
+            group.changeMembers(List.of("a", "b"));
             group.assertWhole();
             group.stop("a", "b");
             // As if the power had failed before b applied the change.
@@ -187,7 +208,7 @@ class MembershipTest {
             group.stop("c");
             group.start("c");
             group.start("d", List.of("c"));
-            group.leader().replica.changeMembers(List.of("c", "d")).join();
+            group.changeMembers(List.of("c", "d"));
             group.assertWhole();
         }
     }

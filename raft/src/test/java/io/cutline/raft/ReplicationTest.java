@@ -12,9 +12,10 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -69,17 +70,25 @@ class ReplicationTest {
         try (TestGroup group = new TestGroup(folder, "a", "b", "c");
                 Stalls stalls = new Stalls(folder)) {
             group.assertWhole();
-            long term = group.leader("a").term();
-            AtomicLong sentBytes = new AtomicLong();
+            Node a = group.leader("a");
+            Node b = group.node("b");
+            long term = a.term();
+            // After a stall there may be another leader, which has an allowance of its own. But c could never get
+            // ready.
+            group.failCalls("c", Calls.VOTE);
+            Map<Long, Long> bytesByTerm = new ConcurrentHashMap<>();
             group.beforeAppendTo = (node, entries) -> {
                 if (node.equals("c")) {
-                    entries.forEach(entry -> sentBytes.addAndGet(entry.getSerializedSize()));
+                    long now = Math.max(a.term(), b.term());
+                    entries.forEach(entry -> bytesByTerm.merge(now, (long) entry.getSerializedSize(), Long::sum));
                 }
             };
             ListMachine stuck = group.node("c").machine;
             synchronized (stuck) {
                 group.write(20, 1 << 20);
-                throughout().until(() -> sentBytes.get() < 2 * ApplyBacklog.MOST_BYTES);
+                throughout()
+                        .until(() ->
+                                bytesByTerm.values().stream().allMatch(bytes -> bytes < 2 * ApplyBacklog.MOST_BYTES));
             }
             group.assertWhole();
             stalls.assertUnlessStalledFor(
@@ -90,7 +99,7 @@ class ReplicationTest {
 
     @Test
     void aFollowerThatTheQuorumNeedsIsSentMoreThanItHasApplied() throws IOException {
-        try (TestGroup group = new TestGroup(folder, "a", "b", "c")) {
+        try (TestGroup group = new TestGroup(folder, TestGroup.PATIENT, "a", "b", "c")) {
             group.assertWhole();
             group.leader("a");
             group.stop("b");

@@ -227,7 +227,7 @@ class StaleDiskTest {
             group.backUp("c");
             group.start("c");
             group.start("d", List.of("a", "b", "c"));
-            group.leader().replica.changeMembers(List.of("a", "c", "d")).join();
+            group.changeMembersAt("a", List.of("a", "c", "d"));
             group.stop("b");
             group.assertWhole();
             group.stop("a", "c", "d");

@@ -1,5 +1,6 @@
 package io.cutline.raft;
 
+import static io.cutline.raft.TestGroup.PATIENT;
 import static io.cutline.raft.TestGroup.eventually;
 import static io.cutline.raft.TestGroup.throughout;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -22,9 +23,6 @@ import org.junit.jupiter.api.io.TempDir;
 /** Leaders that are slow, but not slow enough for Raft to elect another. */
 class TakeoverTest {
     private static final List<String> VOTERS = List.of("a", "b", "c");
-
-    /** So that no ordinary election, on a busy machine, does the work of a takeover. */
-    private static final RaftSettings PATIENT = new RaftSettings(Duration.ofSeconds(3), 16 << 10, 1);
 
     @TempDir
     Path root;

@@ -28,6 +28,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
@@ -35,6 +36,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IOUtils;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -44,6 +46,9 @@ import org.awaitility.core.ConditionFactory;
 /** One group on real Ratis and real sockets in this JVM, with a record of what it has acknowledged. */
 final class TestGroup implements AutoCloseable {
     static final RaftSettings SETTINGS = new RaftSettings(Duration.ofMillis(500), 16 << 10, 1);
+
+    /** So that no ordinary election, on a busy machine, does what a test expects of something else. */
+    static final RaftSettings PATIENT = new RaftSettings(Duration.ofSeconds(3), 16 << 10, 1);
 
     /** A stall of the machine that, on top of the time between heartbeats, may rightly start an election. */
     static final Duration ELECTION_STALL = Duration.ofMillis(250);
@@ -58,6 +63,7 @@ final class TestGroup implements AutoCloseable {
     private final Map<String, Rpc<?, ?>> failingCalls = new ConcurrentHashMap<>();
     private final Map<Sender, Duration> delays = new ConcurrentHashMap<>();
     private final Map<Rpc<?, ?>, Duration> callDelays = new ConcurrentHashMap<>();
+    private final Set<Rpc<?, ?>> sureCalls = ConcurrentHashMap.newKeySet();
     private final List<String> acknowledged = new CopyOnWriteArrayList<>();
     private final AtomicInteger attempts = new AtomicInteger();
 
@@ -93,6 +99,9 @@ final class TestGroup implements AutoCloseable {
             Rpc<?, ?> failing = failingCalls.get(self());
             if (failing != null && failing.name().equals(rpc.name())) {
                 return CompletableFuture.failedFuture(ErrorCode.UNAVAILABLE.error("the test fails ", rpc.name()));
+            }
+            if (sureCalls.contains(rpc)) {
+                return network.call(node, rpc, request, Duration.ofMinutes(1));
             }
             if (request instanceof Calls.Append append) {
                 beforeAppendTo.accept(
@@ -154,6 +163,13 @@ final class TestGroup implements AutoCloseable {
         this.root = root;
         this.founders = List.of(founders);
         start(founders);
+    }
+
+    /** One whose lead outlasts a stall of the machine that is shorter than the timeout: nobody replaces a leader that seems to lag. */
+    static TestGroup steady(Path root, Duration electionTimeout, String... founders) throws IOException {
+        TestGroup group = new TestGroup(root, new RaftSettings(electionTimeout, 16 << 10, 1), founders);
+        group.forbidTakeovers();
+        return group;
     }
 
     static ConditionFactory eventually() {
@@ -237,6 +253,15 @@ final class TestGroup implements AutoCloseable {
     /** That node's calls of this one kind fail at once. */
     void failCalls(String from, Rpc<?, ?> rpc) {
         failingCalls.put(from, rpc);
+    }
+
+    void forbidTakeovers() {
+        nodes.keySet().forEach(name -> failCalls(name, Takeover.SHUN));
+    }
+
+    /** Calls of this kind meet none of the test's faults, and outlast a stall of the machine. */
+    void alwaysDeliver(Rpc<?, ?> rpc) {
+        sureCalls.add(rpc);
     }
 
     void mendCalls(String from) {
@@ -331,6 +356,31 @@ final class TestGroup implements AutoCloseable {
             return leader().self().equals(name);
         });
         return node(name);
+    }
+
+    void changeMembers(List<String> members) {
+        changeMembers(this::leader, members);
+    }
+
+    void changeMembersAt(String leader, List<String> members) {
+        changeMembers(() -> leader(leader), members);
+    }
+
+    /** A stall may end a leadership, and the next leader is then asked. Any other failure fails the test. */
+    private static void changeMembers(Supplier<Node> leader, List<String> members) {
+        eventually().until(() -> {
+            RatisReplica asked = (RatisReplica) leader.get().replica;
+            long term = asked.term();
+            try {
+                asked.changeMembers(members).join();
+                return true;
+            } catch (CompletionException failure) {
+                if (asked.running().leads(term)) {
+                    throw failure;
+                }
+                return false;
+            }
+        });
     }
 
     /** Tries once. Each attempt has a value of its own, so a value that is applied twice shows. */

@@ -3,35 +3,28 @@ package io.cutline.raft;
 import static io.cutline.raft.TestGroup.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cutline.simulation.Stalls;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Node a has handed over to b, which has been elected, but cannot get ready until a test lets it apply. */
 class VacancyTest {
-    private static final RaftSettings PATIENT = new RaftSettings(Duration.ofSeconds(3), 16 << 10, 1);
-
-    /** A voter that is silent for a second rightly ends a vacancy, long before any election would. */
-    private static final Duration SILENCE_STALL = Duration.ofMillis(500);
+    @TempDir
+    Path root;
 
     private final CompletableFuture<Void> mayApply = new CompletableFuture<>();
-    private Stalls stalls;
     private TestGroup group;
     private RaftReplica former;
     private long term;
 
-    @BeforeEach
-    void handOver(@TempDir Path root) throws IOException {
-        group = new TestGroup(root, PATIENT, "a", "b", "c");
-        stalls = new Stalls(root);
+    private void handOverIn(TestGroup three) {
+        group = three;
         // On a busy machine any leader may seem to lag, and be replaced for it.
-        group.nodes().forEach(node -> group.failCalls(node.self(), Takeover.SHUN));
+        group.forbidTakeovers();
         former = group.leader("a").replica;
         group.assertWhole();
         TestGroup.Node heir = group.node("b");
@@ -64,27 +57,26 @@ class VacancyTest {
     void stop() {
         mayApply.complete(null);
         group.close();
-        stalls.close();
     }
 
     @Test
-    void itLastsUntilTheHeirServes() {
+    void itLastsUntilTheHeirServes() throws IOException {
+        handOverIn(TestGroup.steady(root, Duration.ofSeconds(15), "a", "b", "c"));
+        // A voter that is silent for a second rightly ends a vacancy.
+        group.alwaysDeliver(Vacancy.ASK);
         assertThat(former.confirmLeadership(term).join()).isFalse();
-        stalls.assertUnlessStalledFor(SILENCE_STALL, () -> {
-            assertThat(former.handedOverTerm()).hasValue(term);
-            assertThat(former.confirmVacancy(term).join()).isTrue();
-        });
+        assertThat(former.handedOverTerm()).hasValue(term);
+        assertThat(former.confirmVacancy(term).join()).isTrue();
 
         mayApply.complete(null);
-        stalls.assertUnlessStalledFor(
-                PATIENT.electionTimeout().dividedBy(2),
-                () -> assertThat(group.leader().self()).isEqualTo("b"));
+        assertThat(group.leader().self()).isEqualTo("b");
         assertThat(former.confirmVacancy(term).join()).isFalse();
         assertThat(former.handedOverTerm()).isEmpty();
     }
 
     @Test
-    void aMajorityCannotSpeakForASilentHeir() {
+    void aMajorityCannotSpeakForASilentHeir() throws IOException {
+        handOverIn(new TestGroup(root, TestGroup.PATIENT, "a", "b", "c"));
         group.barCalls("a", "b");
         mayApply.complete(null);
         group.write(1, 0);
@@ -93,6 +85,7 @@ class VacancyTest {
 
     @Test
     void anHeirThatRestartsDoesNotDenyThatItServed() throws IOException {
+        handOverIn(new TestGroup(root, TestGroup.PATIENT, "a", "b", "c"));
         mayApply.complete(null);
         group.write(1, 0);
         group.heal();
