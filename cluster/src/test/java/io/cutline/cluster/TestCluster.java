@@ -246,13 +246,26 @@ final class TestCluster implements AutoCloseable {
     /** For nodes that an override gave up, and that must not have joined by themselves, for this reason. */
     TestCluster rejoin(String reason, int... nodes) {
         for (int node : nodes) {
-            Health health = awaitProblem(node, reason);
-            assertThat(health.status()).isEqualTo(Health.Status.RED);
-            assertThat(health.problems().toString()).containsOnlyOnce("cutline admin rejoin");
-            assertThat(node(node).joined()).isNotDone();
-            assertThat(node(node).rejoin()).succeedsWithin(PATIENCE).isEqualTo(true);
+            eventually().pollInSameThread().until(() -> tryToRejoin(node, reason));
         }
         return this;
+    }
+
+    /** A stall may cost the other history its leader just after the advice. The command is then refused, and changes nothing. */
+    private boolean tryToRejoin(int node, String reason) {
+        Health health = awaitProblem(node, reason);
+        assertThat(health.status()).isEqualTo(Health.Status.RED);
+        assertThat(health.problems().toString()).containsOnlyOnce("cutline admin rejoin");
+        assertThat(node(node).joined()).isNotDone();
+        CompletableFuture<Boolean> joined = node(node).rejoin();
+        eventually().until(joined::isDone);
+        if (joined.isCompletedExceptionally()) {
+            assertThat(joined.exceptionNow())
+                    .hasMessageContaining("no other history of the metadata that has a leader");
+            return false;
+        }
+        assertThat(joined).isCompletedWithValue(true);
+        return true;
     }
 
     Health awaitHealth(Health.Status status) {
