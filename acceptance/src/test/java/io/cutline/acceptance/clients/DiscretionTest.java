@@ -109,18 +109,24 @@ class DiscretionTest {
                         "POST /swept_alias/_delete_by_query?scroll_size=1&requests_per_second=4",
                         "{'query': {'match_all': {}}}"),
                 Thread::startVirtualThread);
-        await().atMost(patience)
-                .until(() -> cluster.send(cluster.admin, "GET /swept/_count", "")
-                                .require()
-                                .path("count")
-                                .asInt()
-                        < documents);
+        await().atMost(patience).until(() -> unswept() < documents);
 
         sql(cluster.admin, "REVOKE WRITE ON swept_alias FROM sweeper");
+        int whenRevoked = unswept();
 
         assertThat(deletion).succeedsWithin(patience);
         assertThat(deletion.join().body()).contains("stopped after", "lacks the write right on [swept_alias]");
+        assertThat(whenRevoked - unswept())
+                .as("only one delete can have been under way")
+                .isBetween(0, 1);
         cluster.send(cluster.admin, "DELETE /swept", "").require();
+    }
+
+    private static int unswept() {
+        return cluster.send(cluster.admin, "GET /swept/_count", "")
+                .require()
+                .path("count")
+                .asInt();
     }
 
     @Test
