@@ -23,7 +23,6 @@ final class Flood {
 
     private static final int TIMES_CAPACITY = 4;
     private static final int CLIENTS_PER_CORE = 4;
-    private static final int MOST_ROUNDS = 3;
 
     /** By how much two measurements of one capacity may differ. */
     private static final double NOISE = 1.15;
@@ -43,13 +42,13 @@ final class Flood {
 
     /**
      * Nodes get faster as they warm up, and a flood that follows a low measurement proves little. So it measures again afterwards, and
-     * while that finds more, floods again.
+     * while that finds more, floods again. That ends, since each further round needs a capacity that is higher by a fixed factor.
      *
      * @param note is given every flood, and returns when the cluster should be well again
      */
     void untilMeasuredRight(Event.Excess of, Runnable spell, Consumer<Event.Flood> note) {
         double capacity = capacity();
-        for (int round = 0; round < MOST_ROUNDS; round++) {
+        while (true) {
             Event.Flood flood = during(of, capacity, spell);
             note.accept(flood);
             capacity = Math.max(capacity(), flood.rate());
@@ -57,7 +56,6 @@ final class Flood {
                 return;
             }
         }
-        note.accept(during(of, capacity, spell));
     }
 
     /** The loop is open, and lasts as long as the spell. Returns once every request has ended. */
