@@ -11,7 +11,6 @@ import io.cutline.net.state.Catalog;
 import io.cutline.net.state.ClusterState;
 import io.cutline.net.state.GroupInfo;
 import io.cutline.net.state.IndexInfo;
-import io.cutline.net.state.OtherClocks;
 import io.cutline.net.state.Timings;
 import io.cutline.raft.CorruptReplicaException;
 import io.cutline.raft.RaftHost;
@@ -34,7 +33,6 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.apache.lucene.index.CorruptIndexException;
 
 /** The replicas of data groups that are open on this node. It answers the calls to them, and checkpoints them. */
@@ -276,13 +274,9 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
         if (fence.isPresent()) {
             return CompletableFuture.completedFuture(new GroupCalls.Reply.Fenced(fence.get()));
         }
-        // A quorum's replies have their clocks in them. An only voter has none, and must serve even if it reaches
-        // nobody.
-        Supplier<CompletableFuture<?>> clock =
-                (replica.raft().status().members().size() > 1 ? OtherClocks.NONE : catalog.otherClocks()).catchUp();
         return replica.answer(
                 request,
-                reply -> clock.get().thenCompose(_ -> catalog.writeLeased()).thenApply(state -> {
+                reply -> catalog.writeLeased().thenApply(state -> {
                     fence(replica, request.group(), state).ifPresent(reason -> {
                         throw ErrorCode.UNAVAILABLE.error(reason);
                     });

@@ -24,6 +24,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +34,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -102,7 +104,7 @@ final class GroupLeader {
                 scheduler,
                 MOST_WAIT_FOR_ENTRY,
                 () -> timeline.timings().entrySpacing(),
-                taken -> appendLive(term, clock, taken));
+                taken -> appendOnceVouched(term, clock, taken));
     }
 
     private LeaderTime now(long term) {
@@ -137,11 +139,22 @@ final class GroupLeader {
         boolean isRead = request.operation() instanceof Operation.Get
                 || request.operation() instanceof Operation.Count
                 || request.operation() instanceof Operation.ListTombstones;
-        LeaderTime now = now(request.term());
-        if (isRead && undecided.anyOverdueBetween(now, now)) {
+        long cameNanos = scheduler.nanoTime();
+        BooleanSupplier passesAFailedWrite = () -> isRead && hadOverdueWrite(request.term(), cameNanos, cameNanos);
+        if (passesAFailedWrite.getAsBoolean()) {
             // Its sender tries again.
             return lastCheck.apply(new Reply.NotLeader());
         }
+        // A quorum's replies have their clocks in them. An only voter has to ask.
+        return serve(
+                request,
+                reply -> otherClocks
+                        .catchUpWith(cameNanos)
+                        .thenCompose(_ ->
+                                lastCheck.apply(passesAFailedWrite.getAsBoolean() ? new Reply.NotLeader() : reply)));
+    }
+
+    private CompletableFuture<Reply> serve(Request request, Function<Reply, CompletableFuture<Reply>> lastCheck) {
         return switch (request.operation()) {
             case Operation.Apply apply -> write(request, apply).thenCompose(lastCheck);
             case Operation.Get get -> read(request.term(), get, lastCheck);
@@ -162,13 +175,17 @@ final class GroupLeader {
 
     /** As {@link Timeline#committedAt}. Empty too if a write that had failed by then might appear only in a later cut. */
     CompletableFuture<Optional<Timeline.Vouched>> committedAt(long early, long late) {
-        return timeline.committedAt(
-                raft,
-                early,
-                late,
-                term -> undecided.anyOverdueBetween(
-                        new LeaderTime(term, otherClocks.withLosses(early) - otherClocks.summedLossSince(early)),
-                        new LeaderTime(term, otherClocks.withLosses(late))));
+        return timeline.committedAt(raft, early, late, term -> hadOverdueWrite(term, early, late));
+    }
+
+    /** As far as is known by now. A peer's reply may yet show that the clock had stood still. */
+    private boolean hadOverdueWrite(long term, long early, long late) {
+        long earlyWithLosses = otherClocks.withLosses(early);
+        long foundNanos = otherClocks.summedLossSince(early);
+        return undecided.anyOverdueBetween(
+                new LeaderTime(term, earlyWithLosses - foundNanos),
+                new LeaderTime(term, otherClocks.withLosses(late)),
+                foundNanos);
     }
 
     private CompletableFuture<Reply> read(
@@ -276,12 +293,32 @@ final class GroupLeader {
                 .copy();
     }
 
+    /**
+     * The clock may have stood still while senders gave up, so peers must have answered since these requests came. A stop after that
+     * lets nothing pass them: whatever comes later waits for answers of its own.
+     */
+    private CompletableFuture<List<Reply>> appendOnceVouched(long term, Supplier<TermClock> clock, List<Taken> taken) {
+        LeaderTime before = now(term);
+        // Before the peers are asked, or a stop after that would let a read pass.
+        taken.stream().filter(each -> each.isLiveAt(before)).forEach(each -> each.ifItExpires(undecided::add));
+        return otherClocks
+                .vouchForLeader(scheduler.nanoTime(), raft.confirmLeadership(term))
+                .thenComposeAsync(
+                        vouched -> {
+                            if (vouched) {
+                                return appendLive(term, clock, taken);
+                            }
+                            taken.forEach(each -> each.ifItExpires(undecided::remove));
+                            return CompletableFuture.completedFuture(
+                                    Collections.<Reply>nCopies(taken.size(), new Reply.NotLeader()));
+                        },
+                        scheduler);
+    }
+
     /** Leaves out the requests that have expired, since their senders may have told their clients that they failed. */
     private CompletableFuture<List<Reply>> appendLive(long term, Supplier<TermClock> clock, List<Taken> taken) {
         LeaderTime now;
         CompletableFuture<List<Reply>> logged;
-        // Before the clock is read, or a pause after that would let a read pass.
-        taken.forEach(each -> each.ifItExpires(undecided::add));
         synchronized (appending) {
             now = now(term);
             List<Operation.Apply> live = taken.stream()

@@ -155,7 +155,7 @@ public final class Timeline {
         return committedAt(raft, early, late, _ -> false);
     }
 
-    /** @param objects says, given the term, whether the leader has a reason of its own not to vouch */
+    /** @param objects says, given the term, whether the leader has a reason of its own not to vouch. It is asked again after the quorum */
     CompletableFuture<Optional<Vouched>> committedAt(LeaderLog raft, long early, long late, LongPredicate objects) {
         // On a follower too, which then knows what hold it needs as soon as it leads.
         noteWidth(late - early);
@@ -173,7 +173,7 @@ public final class Timeline {
                         stillLeads -> stillLeads ? CompletableFuture.completedFuture(true) : raft.confirmVacancy(term));
         return vouched.isEmpty()
                 ? CompletableFuture.completedFuture(vouched)
-                : confirmed.thenApply(isLastToServe -> isLastToServe ? vouched : Optional.empty());
+                : confirmed.thenApply(isLastToServe -> vouched.filter(_ -> isLastToServe && !objects.test(term)));
     }
 
     private synchronized void noteWidth(long nanos) {

@@ -3,7 +3,8 @@ package io.cutline.cluster.data;
 import io.cutline.net.state.LeaderTime;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Optional;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.UUID;
 
 /**
@@ -12,7 +13,9 @@ import java.util.UUID;
  */
 final class UndecidedWrites {
     private final Map<UUID, LeaderTime> expiries = new HashMap<>();
-    private Optional<LeaderTime> lastDecidedLate = Optional.empty();
+
+    /** When one was last decided with so many nanoseconds to spare, rounded down to a power of two. A late one had none. */
+    private final NavigableMap<Long, LeaderTime> lastDecided = new TreeMap<>();
 
     synchronized void add(UUID request, LeaderTime expires) {
         expiries.put(request, expires);
@@ -24,17 +27,21 @@ final class UndecidedWrites {
     }
 
     synchronized void decide(UUID request, LeaderTime expires, LeaderTime now) {
-        boolean isLast = lastDecidedLate
-                .map(last -> last.leadership() < now.leadership() || last.isBefore(now))
-                .orElse(true);
-        if (expiries.remove(request, expires) && isLast && hasCome(expires, now)) {
-            lastDecidedLate = Optional.of(now);
+        if (expiries.remove(request, expires)) {
+            lastDecided.merge(
+                    Long.highestOneBit(Math.max(0, expires.nanos() - now.nanos())),
+                    now,
+                    (last, _) -> last.leadership() < now.leadership() || last.isBefore(now) ? now : last);
         }
     }
 
-    /** Whether one may have been both expired and undecided at some time from {@code early} to {@code late}. It errs towards true. */
-    synchronized boolean anyOverdueBetween(LeaderTime early, LeaderTime late) {
-        return lastDecidedLate.filter(decided -> hasCome(early, decided)).isPresent()
+    /**
+     * Whether one may have been both expired and undecided at some time from {@code early} to {@code late}. It errs towards true.
+     *
+     * @param lostNanos what the clock has been found to have missed since {@code early}. A decision may have been that much later than it seemed
+     */
+    synchronized boolean anyOverdueBetween(LeaderTime early, LeaderTime late, long lostNanos) {
+        return lastDecided.headMap(lostNanos, true).values().stream().anyMatch(decided -> hasCome(early, decided))
                 || expiries.values().stream().anyMatch(expires -> hasCome(expires, late));
     }
 

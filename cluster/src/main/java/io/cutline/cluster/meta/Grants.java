@@ -59,7 +59,9 @@ final class Grants {
 
     /** A quorum that was asked at this time knew of no later leader. */
     void confirmed(long askedNanos) {
-        confirmedNanos = OptionalLong.of(askedNanos);
+        if (askedNanos - confirmedNanos.orElse(askedNanos) >= 0) {
+            confirmedNanos = OptionalLong.of(askedNanos);
+        }
     }
 
     boolean wasLatelyConfirmed(long nowNanos) {
@@ -78,12 +80,14 @@ final class Grants {
     }
 
     /**
-     * The leases for a request that came at {@code askedNanos}. Each ends within its length of the last confirmation, and so of the
-     * start of any later term. A process that is not listed as up gets none, since a later leader might not wait for it.
+     * The leases for a request that came at {@code askedNanos}. A process that is not listed as up gets none, since a later leader
+     * might not wait for it.
+     *
+     * @param confirmed whether a quorum that was asked after the request came knew of no later leader. Each lease then ends within
+     *     its length of the start of any later term, whatever this node's clocks have done
      */
-    Grant grant(Holder holder, long askedNanos, ClusterState state) {
-        if (confirmedNanos.isEmpty()
-                || !state.isUp(holder.node())
+    Grant grant(Holder holder, long askedNanos, boolean confirmed, ClusterState state) {
+        if (!state.isUp(holder.node())
                 || !holder.isInPlaceOf(Holder.of(state.nodes().get(holder.node())))) {
             return Grant.NONE;
         }
@@ -92,12 +96,7 @@ final class Grants {
             // A dead process's late poll may get it listed. It then stands for its successor's lease.
             return Grant.NONE;
         }
-        long unconfirmedNanos = unconfirmedAt(askedNanos);
-        return new Grant(shortened(Lease.LENGTH, unconfirmedNanos), shortened(writeLease, unconfirmedNanos));
-    }
-
-    private static Duration shortened(Duration length, long byNanos) {
-        return length.minusNanos(Math.clamp(byNanos, 0, length.toNanos()));
+        return confirmed ? new Grant(Lease.LENGTH, writeLease) : Grant.NONE;
     }
 
     /** An entry that has been waiting for leases to lapse, or for their holders to hear, and need wait no longer. */

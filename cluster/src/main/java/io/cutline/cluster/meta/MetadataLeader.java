@@ -37,7 +37,6 @@ final class MetadataLeader {
     private static final Logger LOG = LoggerFactory.getLogger(MetadataLeader.class);
     private static final long PAUSED_NANOS = Duration.ofSeconds(1).toNanos();
 
-    private static final long CONFIRM_EVERY_NANOS = Duration.ofMillis(500).toNanos();
     static final Duration TICK = Duration.ofMillis(100);
 
     /** A call that is answered once {@code ready} holds, or at its deadline. */
@@ -48,6 +47,8 @@ final class MetadataLeader {
     }
 
     private record Logged(LeaderTime expires, CompletableFuture<?> outcome) {}
+
+    private record NextCheck(CompletableFuture<Void> due, CompletableFuture<Boolean> confirmed) {}
 
     private record PlanInput(long version, PlacementPlanner.Conditions conditions) {}
 
@@ -71,8 +72,6 @@ final class MetadataLeader {
     private final Map<UUID, Logged> undecided = new HashMap<>();
 
     private CompletableFuture<?> proposal = CompletableFuture.completedFuture(null);
-    private CompletableFuture<?> confirmation = CompletableFuture.completedFuture(null);
-    private long confirmAtNanos;
     private Optional<PlanInput> needsNoPlan = Optional.empty();
     private Disks disks = Disks.SOUND;
     private long lastTickNanos;
@@ -80,10 +79,10 @@ final class MetadataLeader {
     private long refilledNanos;
     private int answersLeft;
 
-    /** The check of leadership that syncs are waiting for, and the one after it, which later ones share. */
+    /** The check of leadership that calls are waiting for, and the one after it, which later ones share. */
     private CompletableFuture<Boolean> check = CompletableFuture.completedFuture(true);
 
-    private Optional<CompletableFuture<Boolean>> nextCheck = Optional.empty();
+    private Optional<NextCheck> nextCheck = Optional.empty();
 
     MetadataLeader(
             MetadataReplica replica,
@@ -110,7 +109,6 @@ final class MetadataLeader {
         heartbeats = new Heartbeats(lastTickNanos);
         grants = new Grants(writeLease, lastTickNanos, scheduler.awakeClock()::at, otherClocks);
         stalledIndices = new StalledIndices(random);
-        confirmAtNanos = lastTickNanos;
         answersLeft = answersPerTick();
     }
 
@@ -136,14 +134,17 @@ final class MetadataLeader {
         }
         heartbeats.heard(poll, now);
         grants.asked(Holder.of(poll.node()), poll.held().version(), poll.closed());
-        if (MembershipTimeouts.of(replica.state()).reviewGap().isZero()) {
+        boolean isSmall = MembershipTimeouts.of(replica.state()).reviewGap().isZero();
+        if (isSmall) {
             releaseSpreads();
         }
         Held held = held(() -> replica.state().version() > poll.held().version(), Duration.ofMillis(poll.holdMillis()));
         if (!answer(held, now)) {
             polls.add(held);
         }
-        return held.released().thenApply(_ -> answerTo(poll, now));
+        CompletableFuture<Boolean> confirmation =
+                isSmall ? sharedCheck() : nextCheck().confirmed();
+        return held.released().thenCompose(_ -> confirmation).thenApply(confirmed -> answerTo(poll, now, confirmed));
     }
 
     CompletableFuture<Rpc.Empty> hearOf(MetadataCalls.Word word) {
@@ -151,11 +152,12 @@ final class MetadataLeader {
         return CompletableFuture.completedFuture(Rpc.Empty.INSTANCE);
     }
 
-    private MetadataCalls.Answer answerTo(MetadataCalls.Poll poll, long askedNanos) {
+    private MetadataCalls.Answer answerTo(MetadataCalls.Poll poll, long askedNanos, boolean confirmed) {
         ClusterState state = stateToGive();
         // A replica that leads alone from an old disk is its own quorum, but it is behind its callers.
         boolean behind = state.version() < poll.held().version();
-        Grants.Grant grant = behind ? Grants.Grant.NONE : grants.grant(Holder.of(poll.node()), askedNanos, state);
+        Grants.Grant grant =
+                behind ? Grants.Grant.NONE : grants.grant(Holder.of(poll.node()), askedNanos, confirmed, state);
         return new MetadataCalls.Answer(
                 stateHistory.stateUpdateFor(poll.held(), state),
                 grant.queries().toMillis(),
@@ -166,7 +168,11 @@ final class MetadataLeader {
     }
 
     private LeaderTime time() {
-        return new LeaderTime(reign, otherClocks.withLosses(scheduler.nanoTime()));
+        return timeAt(scheduler.nanoTime());
+    }
+
+    private LeaderTime timeAt(long nanos) {
+        return new LeaderTime(reign, otherClocks.withLosses(nanos));
     }
 
     /** The metadata may have halted while a call was held. A node that stored that state would be a witness against the true history. */
@@ -184,42 +190,72 @@ final class MetadataLeader {
 
     /** It begins after this call. Small voters could not bear a round of messages for each of hundreds of callers. */
     private CompletableFuture<Boolean> sharedCheck() {
+        NextCheck next = nextCheck();
+        check.whenComplete((_, _) -> next.due().complete(null));
+        return next.confirmed();
+    }
+
+    /** It begins within a tick, and ends on the scheduler's thread. */
+    private NextCheck nextCheck() {
         if (nextCheck.isEmpty()) {
             CompletableFuture<Void> due = new CompletableFuture<>();
             Scheduler.Timer limit = scheduler.schedule(TICK, () -> due.complete(null));
-            check.whenComplete((_, _) -> due.complete(null));
-            nextCheck = Optional.of(due.thenComposeAsync(
-                    _ -> {
-                        limit.cancel();
-                        nextCheck = Optional.empty();
-                        check = replica.raft().confirmLeadership(term);
-                        return check;
-                    },
-                    scheduler));
+            due.thenRun(limit::cancel);
+            nextCheck = Optional.of(new NextCheck(due, due.thenComposeAsync(_ -> beginCheck(), scheduler)));
         }
         return nextCheck.get();
     }
 
+    private CompletableFuture<Boolean> beginCheck() {
+        long now = scheduler.nanoTime();
+        nextCheck = Optional.empty();
+        check = replica.raft().confirmLeadership(term);
+        return check.thenApplyAsync(
+                confirmed -> {
+                    if (confirmed) {
+                        grants.confirmed(now);
+                    }
+                    return confirmed;
+                },
+                scheduler);
+    }
+
     /** It waits for entries whose senders may have given up, or a later request could be answered as if they were never to be. */
     CompletableFuture<MetadataCalls.StateUpdate> sync(MetadataCalls.Stamp held) {
-        LeaderTime now = time();
+        long cameNanos = scheduler.nanoTime();
+        return sharedCheck()
+                .thenAccept(MetadataLeader::requireConfirmed)
+                .thenCompose(_ -> otherClocks.catchUpWith(cameNanos))
+                .thenComposeAsync(_ -> decisionsDueBy(timeAt(cameNanos)), scheduler)
+                .thenApplyAsync(_ -> stateHistory.stateUpdateFor(held, stateToGive()), scheduler);
+    }
+
+    private CompletableFuture<Void> decisionsDueBy(LeaderTime time) {
         return CompletableFuture.allOf(undecided.values().stream()
-                        .filter(logged -> !logged.outcome().isDone() && !now.isBefore(logged.expires()))
-                        .map(Logged::outcome)
-                        .toArray(CompletableFuture<?>[]::new))
-                .thenCompose(_ -> sharedCheck())
-                .thenApplyAsync(
-                        confirmed -> {
-                            if (!confirmed) {
-                                throw deposed();
-                            }
-                            return stateHistory.stateUpdateFor(held, stateToGive());
+                .filter(logged -> !time.isBefore(logged.expires()))
+                .map(Logged::outcome)
+                .toArray(CompletableFuture<?>[]::new));
+    }
+
+    private static void requireConfirmed(boolean confirmed) {
+        if (!confirmed) {
+            throw deposed();
+        }
+    }
+
+    CompletableFuture<MetadataMachine.Outcome> submit(MetadataMachine.Request request) {
+        return otherClocks
+                .vouchForLeader(scheduler.nanoTime(), sharedCheck())
+                .thenComposeAsync(
+                        vouched -> {
+                            requireConfirmed(vouched && stillLeads() && isReady());
+                            return logIfLive(request);
                         },
                         scheduler);
     }
 
     /** One thread looks at the clock and queues the entry, so no pause between the two lets a later request pass. */
-    CompletableFuture<MetadataMachine.Outcome> submit(MetadataMachine.Request request) {
+    private CompletableFuture<MetadataMachine.Outcome> logIfLive(MetadataMachine.Request request) {
         if (request.expires().filter(end -> !time().isBefore(end)).isPresent()) {
             // Not a refusal, which would say that no earlier attempt was applied.
             throw ErrorCode.UNAVAILABLE.error("the change has expired, or was meant for another leader");
@@ -278,7 +314,6 @@ final class MetadataLeader {
             heartbeats.listenAfresh(now);
         }
         lastTickNanos = now;
-        confirmIfDue(now);
         undecided.values().removeIf(logged -> logged.outcome().isDone());
         if (now - refilledNanos >= TICK.toNanos()) {
             refilledNanos = now;
@@ -295,22 +330,6 @@ final class MetadataLeader {
     private int answersPerTick() {
         return MembershipTimeouts.of(replica.state()).answersPerSecond()
                 / (int) Duration.ofSeconds(1).dividedBy(TICK);
-    }
-
-    /** Leases count from the last confirmation, so that one round of messages serves all the polls. */
-    private void confirmIfDue(long now) {
-        if (confirmation.isDone() && now - confirmAtNanos >= 0) {
-            confirmAtNanos = now + CONFIRM_EVERY_NANOS;
-            confirmation = replica.raft()
-                    .confirmLeadership(term)
-                    .thenAcceptAsync(
-                            confirmed -> {
-                                if (confirmed) {
-                                    grants.confirmed(now);
-                                }
-                            },
-                            scheduler);
-        }
     }
 
     private void review(long now) {

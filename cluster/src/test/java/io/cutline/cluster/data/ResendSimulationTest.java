@@ -13,6 +13,7 @@ import io.cutline.net.state.ClusterState;
 import io.cutline.net.state.GroupInfo;
 import io.cutline.net.state.IndexInfo;
 import io.cutline.net.state.IndexSettings;
+import io.cutline.net.state.LeaderTime;
 import io.cutline.net.state.NodeInfo;
 import io.cutline.raft.LeaderLog;
 import io.cutline.raft.RaftReplica;
@@ -41,6 +42,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -55,6 +57,8 @@ class ResendSimulationTest {
 
     /** The nodes that take bulks beside the lone client. */
     private static final List<String> CROWD = List.of("c1", "c2");
+
+    private static final Duration STOP = Duration.ofSeconds(25);
 
     @TempDir
     Path folder;
@@ -149,16 +153,65 @@ class ResendSimulationTest {
 
     @Test
     void aLeaderWhoseClockStoodStillTakesNoFailedWrite() {
-        assertThat(writtenAfterAStop(Duration.ofSeconds(25))).containsExactly("first");
+        assertThat(writtenAfterAStop(story -> story.lostNanos = STOP.toNanos())).containsExactly("first");
     }
 
     /** Its wall clock stopped too, and no peer has replied yet. */
     @Test
-    void expectedToFailALeaderThatHasYetToNoticeAStopTakesNoFailedWrite() {
-        assertThat(writtenAfterAStop(Duration.ZERO)).contains("failed");
+    void aLeaderThatHasYetToNoticeAStopTakesNoFailedWrite() {
+        assertThat(writtenAfterAStop(story -> story.unnoticedNanos = STOP.toNanos()))
+                .containsExactly("first");
     }
 
-    private List<String> writtenAfterAStop(Duration noticed) {
+    @Test
+    void expectedToFailALeaderWhoseQuorumStoodStillWithItTakesNoFailedWrite() {
+        assertThat(writtenAfterAStop(_ -> {})).contains("failed");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aLeaderThatHasYetToNoticeAStopLetsNoReadPassAFailedWrite(boolean isCut) {
+        Story story = new Story(1, false, List.of());
+        story.write(story.documents, List.of("first"));
+        story.sim.run(Duration.ofSeconds(2));
+        SimNode leader = story.sim.node("n0").orElseThrow();
+        story.vouchedAt(leader.nanoTime());
+        story.disk = new CompletableFuture<>();
+        story.write(story.documents, List.of("failed"));
+        story.sim.run(Duration.ofSeconds(1));
+        leader.clock().runAt(0);
+        story.sim.run(STOP);
+        assertThat(story.answers.get("failed")).isCompletedWithValueMatching(WriteResult.Failed.class::isInstance);
+        leader.clock().runAt(1);
+        story.unnoticedNanos = STOP.toNanos();
+
+        if (isCut) {
+            assertThat(story.vouchedAt(leader.nanoTime())).isEmpty();
+        } else {
+            CompletableFuture<Long> count = story.documents.count(story.index);
+            story.sim.run(Duration.ofSeconds(5));
+            story.disk.complete(null);
+            story.sim.run(Duration.ofSeconds(5));
+            assertThat(count).isCompletedWithValue(2L);
+        }
+    }
+
+    @Test
+    void aWriteThatSeemedToBeDecidedInTimeWasOverdueIfAStopIsFoundAfterwards() {
+        var undecided = new UndecidedWrites();
+        var expires = new LeaderTime(1, 1000);
+        undecided.add(new UUID(0, 1), expires);
+        undecided.decide(new UUID(0, 1), expires, new LeaderTime(1, 20));
+
+        assertThat(undecided.anyOverdueBetween(new LeaderTime(1, 10), new LeaderTime(1, 110), 100))
+                .isFalse();
+        assertThat(undecided.anyOverdueBetween(new LeaderTime(1, 10), new LeaderTime(1, 1000), 990))
+                .isTrue();
+        assertThat(undecided.anyOverdueBetween(new LeaderTime(1, 30), new LeaderTime(1, 1020), 990))
+                .isFalse();
+    }
+
+    private List<String> writtenAfterAStop(Consumer<Story> onWaking) {
         Story story = new Story(1, false, List.of());
         story.write(story.documents, List.of("first"));
         story.sim.run(Duration.ofSeconds(2));
@@ -170,7 +223,7 @@ class ResendSimulationTest {
         assertThat(story.answers.get("failed")).isCompletedWithValueMatching(WriteResult.Failed.class::isInstance);
 
         leader.clock().runAt(1);
-        story.lostNanos = noticed.toNanos();
+        onWaking.accept(story);
         story.sim.run(Duration.ofSeconds(30));
         return List.copyOf(story.shards.get("n0").get(0).ids());
     }
@@ -354,6 +407,11 @@ class ResendSimulationTest {
         private boolean someHangUp;
         private Instant wallTime = Instant.EPOCH;
         long lostNanos;
+
+        /** Lost time that the replies to the next confirmation will show. */
+        long unnoticedNanos;
+
+        private long noticedNanos = Long.MAX_VALUE;
         private CompletableFuture<Void> disk = CompletableFuture.completedFuture(null);
         private final long seed;
         private final boolean restarts;
@@ -552,7 +610,13 @@ class ResendSimulationTest {
                 machines.put(name, machine);
                 Led led = new Led(node, machine);
                 GroupLeader leader = new GroupLeader(
-                        led, machine, timeline, new WriteGate(data), node, () -> wallTime, _ -> lostNanos);
+                        led,
+                        machine,
+                        timeline,
+                        new WriteGate(data),
+                        node,
+                        () -> wallTime,
+                        since -> since <= noticedNanos ? lostNanos : 0);
                 leaders.put(name, leader);
                 documentsOn(node);
                 node.serve(GroupCalls.STATUS, (_, _) -> CompletableFuture.completedFuture(leader.leading()));
@@ -597,7 +661,12 @@ class ResendSimulationTest {
 
             @Override
             public CompletableFuture<Boolean> confirmLeadership(long term) {
-                return replica.confirmLeadership(term);
+                return replica.confirmLeadership(term).whenComplete((_, _) -> {
+                    noticedNanos =
+                            unnoticedNanos > 0 ? sim.node("n0").orElseThrow().nanoTime() : noticedNanos;
+                    lostNanos += unnoticedNanos;
+                    unnoticedNanos = 0;
+                });
             }
         }
     }

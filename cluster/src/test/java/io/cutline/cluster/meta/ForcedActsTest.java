@@ -121,11 +121,10 @@ class ForcedActsTest {
     /** No later leader would know that it had one. */
     @Test
     void aProcessThatIsNotListedAsUpGetsNoLease() {
-        grants.confirmed(0);
         see(up("b").asDown());
-        assertThat(grants.grant(Holder.of(up("a")), 0, state).writes()).isEqualTo(NodeConfig.WRITE_LEASE);
+        assertThat(grants.grant(Holder.of(up("a")), 0, true, state).writes()).isEqualTo(NodeConfig.WRITE_LEASE);
         assertThat(List.of(up("b"), at("c", "elsewhere"), up("unlisted")))
-                .allMatch(node -> grants.grant(Holder.of(node), 0, state).equals(Grants.Grant.NONE));
+                .allMatch(node -> grants.grant(Holder.of(node), 0, true, state).equals(Grants.Grant.NONE));
     }
 
     /** A voter that replays them must agree with one that has checkpointed them. */
@@ -220,9 +219,9 @@ class ForcedActsTest {
         Holder holder = Holder.of(state.nodes().get("a"));
         woken.confirmed(1);
 
-        assertThat(woken.grant(holder, 10, state)).isEqualTo(Grants.Grant.NONE);
+        assertThat(woken.grant(holder, 10, false, state)).isEqualTo(Grants.Grant.NONE);
         assertThat(woken.wasLatelyConfirmed(10)).isFalse();
         woken.confirmed(20);
-        assertThat(woken.grant(holder, 20, state).queries()).isEqualTo(Lease.LENGTH);
+        assertThat(woken.grant(holder, 20, true, state).queries()).isEqualTo(Lease.LENGTH);
     }
 }

@@ -14,6 +14,7 @@ import io.cutline.net.state.IndexInfo;
 import io.cutline.net.state.IndexSettings;
 import io.cutline.net.state.NamedCut;
 import io.cutline.net.state.NodeInfo;
+import io.cutline.net.state.OtherClocks;
 import io.cutline.simulation.SimNode;
 import io.cutline.simulation.Simulation;
 import java.io.IOException;
@@ -42,13 +43,43 @@ class LateChangesTest {
     private MetadataReplica replica;
     private InstantLog log;
     private final Map<String, KnownIndices> known = new TreeMap<>();
+    private final PeersOfTheLeader peers = new PeersOfTheLeader();
+
+    /** They tell of a stop only when they are asked. */
+    private static final class PeersOfTheLeader implements OtherClocks {
+        long stoppedNanos;
+        private long toldNanos;
+
+        @Override
+        public long lostNanosSince(long nanos) {
+            return 0;
+        }
+
+        @Override
+        public long withLosses(long nanos) {
+            return nanos + toldNanos;
+        }
+
+        @Override
+        public CompletableFuture<Boolean> vouchFor(long nanos, Duration patience) {
+            toldNanos = stoppedNanos;
+            return CompletableFuture.completedFuture(true);
+        }
+    }
 
     @BeforeEach
     void form(@TempDir Path folder) throws IOException {
         SimNode leader = sim.start("n0");
         log = new InstantLog(leader);
-        var service =
-                new MetadataService(leader, log, leader, Duration.ofHours(1), NodeConfig.WRITE_LEASE, sim.random());
+        var service = new MetadataService(
+                leader,
+                log,
+                leader,
+                Duration.ofHours(1),
+                NodeConfig.WRITE_LEASE,
+                sim.random(),
+                StateKeeper.NONE,
+                peers);
         replica = (MetadataReplica) service.open(folder, VOTERS, _ -> {});
         for (String name : NODES) {
             SimNode node = name.equals("n0") ? leader : sim.start(name);
@@ -142,6 +173,25 @@ class LateChangesTest {
         assertThat(submit("n1", new Command.Drain("n1", false))).isCompleted();
 
         sim.run(Duration.ofMinutes(2));
+
+        assertThat(replica.state().nodes().get("n1").draining()).isFalse();
+    }
+
+    @Test
+    void aLeaderThatHasYetToNoticeAStopTakesNoFailedChange() {
+        SimNode leader = sim.node("n0").orElseThrow();
+        Duration stop = MetadataClient.CHANGE_PATIENCE.plusSeconds(5);
+        sim.network().slowDown("n2", stop.plusSeconds(1));
+        leader.pause();
+        leader.clock().runAt(0);
+        CompletableFuture<Long> failed = clients.get("n2").submit(new Command.Drain("n1", true));
+        sim.run(stop);
+        assertThat(failed).isCompletedExceptionally();
+
+        peers.stoppedNanos = stop.toNanos();
+        leader.clock().runAt(1);
+        leader.resume();
+        sim.run(Duration.ofMinutes(1));
 
         assertThat(replica.state().nodes().get("n1").draining()).isFalse();
     }

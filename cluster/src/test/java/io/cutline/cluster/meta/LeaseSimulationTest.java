@@ -30,6 +30,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -88,6 +89,28 @@ class LeaseSimulationTest {
                     .isFalse();
             assertThat(world.isLeased("n0")).isFalse();
         });
+    }
+
+    /** No other clock tells it of the stop, and its neighbour's polls are waiting when it wakes. */
+    @Test
+    void aDeposedLeaderWhoseClocksAllStoodStillGrantsNoLease() {
+        World world = new World(1, SHORT);
+        SimNode leader = world.sim.node("n0").orElseThrow();
+        // Its own leases are for a second clock to end, and this world has none.
+        world.judged.remove("n0");
+        leader.pause();
+        leader.clock().runAt(0);
+        List.of("n0", "n3").forEach(away -> world.sim.network().isolate(away, List.of("n1", "n2", "n4")));
+        world.log.elect("n1", "n2");
+        world.sim.run(Duration.ofSeconds(5));
+        world.timeToSpreadToWriters();
+
+        leader.clock().runAt(1);
+        leader.resume();
+
+        MetadataClient neighbour = world.clients.get("n3");
+        assertThat(world.sim.runUntil(() -> neighbour.holdsLease() || neighbour.holdsWriteLease(), SHORT))
+                .isFalse();
     }
 
     /** Its groups may be waiting for it, to hold their recovery elections. */
@@ -234,6 +257,7 @@ class LeaseSimulationTest {
         private final List<Run> processes = new ArrayList<>();
 
         private final Set<String> findsNoDetours = new HashSet<>();
+        private final Set<String> judged = new TreeSet<>(NODES);
         private int applied;
         private int created;
 
@@ -323,7 +347,7 @@ class LeaseSimulationTest {
         /** A paused node is asked too, as if it had just woken. */
         private void judge() {
             agreed();
-            for (String node : NODES) {
+            for (String node : judged) {
                 Optional<IndexInfo> known = clients.get(node).state().index("a");
                 if (known.isPresent() && finished.contains(known.get().uuid()) && isLeased(node)) {
                     throw new AssertionError(node + " can answer from a deleted index");
@@ -332,7 +356,9 @@ class LeaseSimulationTest {
                     throw new AssertionError(node + " can answer without a change that has spread");
                 }
             }
-            processes.stream().filter(run -> run.client().holdsWriteLease()).forEach(this::judgeWriter);
+            processes.stream()
+                    .filter(run -> judged.contains(run.name()) && run.client().holdsWriteLease())
+                    .forEach(this::judgeWriter);
             for (UUID index : finished) {
                 if (writeLease.equals(ENDLESS)
                         && HOLDERS.stream()

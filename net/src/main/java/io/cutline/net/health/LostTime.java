@@ -3,6 +3,7 @@ package io.cutline.net.health;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** The times at which another clock was found to have gone further than this node's. Any thread may read, and one at a time may add. */
 final class LostTime {
@@ -17,6 +18,8 @@ final class LostTime {
 
     private volatile List<Step> steps = List.of();
 
+    private final AtomicLong totalNanos = new AtomicLong();
+
     void add(long fromNanos, long toNanos, long lostNanos) {
         List<Step> next = new ArrayList<>(steps);
         next.add(new Step(fromNanos, toNanos, Math.min(lostNanos, MOST_NANOS)));
@@ -27,6 +30,12 @@ final class LostTime {
             next.addFirst(new Step(first.fromNanos(), second.toNanos(), both));
         }
         steps = next;
+        totalNanos.addAndGet(next.getLast().lostNanos());
+    }
+
+    /** Unlike {@link #since}, it only advances. Like a clock's reading, it may overflow. */
+    long total() {
+        return totalNanos.get();
     }
 
     /** All that may have been lost after that reading. Errs high. */

@@ -83,6 +83,12 @@ public final class SecondClock implements OtherClocks {
         return byPeers.since(nanos) + byWall.since(nanos);
     }
 
+    @Override
+    public long withLosses(long nanos) {
+        readWallClock();
+        return nanos + byPeers.total() + byWall.total();
+    }
+
     private void readWallClock() {
         long beforeNanos = scheduler.nanoTime();
         long wallNanos = TimeUnit.MILLISECONDS.toNanos(wallClock.millis());
@@ -161,6 +167,13 @@ public final class SecondClock implements OtherClocks {
                     ? CompletableFuture.completedFuture(!byPeers.wasUnknownAt(beganNanos))
                     : await(beganNanos, patience).thenApply(_ -> !byPeers.wasUnknownAt(beganNanos));
         };
+    }
+
+    @Override
+    public CompletableFuture<Boolean> vouchFor(long nanos, Duration patience) {
+        return isVouched(nanos) || isAlone()
+                ? CompletableFuture.completedFuture(true)
+                : await(nanos, patience).handle((_, failure) -> failure == null);
     }
 
     /** Nothing can change in such a cluster while this node stands still. */

@@ -8,6 +8,11 @@ import java.util.function.Supplier;
 public interface OtherClocks {
     String UNVOUCHED = "this node reaches no other, so it cannot be sure how old its cuts are";
 
+    Duration CATCH_UP_PATIENCE = Duration.ofSeconds(1);
+
+    /** A quorum that is too slow to confirm its leader may still commit. */
+    Duration SLOW_QUORUM_PATIENCE = Duration.ofSeconds(4);
+
     /** For a clock that never stops. */
     OtherClocks NONE = _ -> 0;
 
@@ -32,7 +37,27 @@ public interface OtherClocks {
     /** As {@link #check}, for what must go on even on a node that reaches nobody. Read the lease once the future has completed. */
     default Supplier<CompletableFuture<?>> catchUp() {
         Check check = areOutOfReach() ? Check.NONE : check();
-        return () -> check.outcome(Duration.ofSeconds(1)).exceptionally(_ -> false);
+        return () -> check.outcome(CATCH_UP_PATIENCE).exceptionally(_ -> false);
+    }
+
+    /** True once every loss from before that reading is known. False if no peer has answered in time. It asks none if replies have shown it. */
+    default CompletableFuture<Boolean> vouchFor(long nanos, Duration patience) {
+        return CompletableFuture.completedFuture(true);
+    }
+
+    /** As {@link #vouchFor}, for what must go on even on a node that reaches nobody. */
+    default CompletableFuture<?> catchUpWith(long nanos) {
+        return areOutOfReach() ? CompletableFuture.completedFuture(null) : vouchFor(nanos, CATCH_UP_PATIENCE);
+    }
+
+    /**
+     * Whether a leader may judge by its clock which of the requests that it had at that reading have expired.
+     *
+     * @param confirmation of its leadership, begun after the reading. Its replies mostly have all the clocks that it takes
+     */
+    default CompletableFuture<Boolean> vouchForLeader(long nanos, CompletableFuture<Boolean> confirmation) {
+        return confirmation.thenCompose(confirmed ->
+                confirmed ? catchUpWith(nanos).thenApply(_ -> true) : vouchFor(nanos, SLOW_QUORUM_PATIENCE));
     }
 
     /** Whether a check has run out of patience, and no peer has answered since. */

@@ -119,6 +119,40 @@ class SecondClockTest {
     }
 
     @Test
+    void aLeadersTimeMakesUpForEachStepHoweverManyYearsCameBefore() {
+        for (int i = 0; i < 100; i++) {
+            long before = clock.withLosses(0);
+            wallStep = wallStep.plus(i < 3 ? Duration.ofDays(400) : STOP);
+            assertThat(Duration.ofNanos(clock.withLosses(0) - before)).isGreaterThanOrEqualTo(STOP);
+        }
+    }
+
+    @Test
+    void aLeaderProbesOnlyIfItsQuorumHasShownNoClock() {
+        long came = a.nanoTime();
+        call("b");
+        assertThat(clock.vouchForLeader(came, CompletableFuture.completedFuture(true)))
+                .isCompletedWithValue(true);
+        assertThat(probes).isZero();
+
+        stopOwnClock();
+        var lost = clock.vouchForLeader(a.nanoTime(), CompletableFuture.completedFuture(true))
+                .thenApply(_ -> lostSince(came));
+        sim.run(MOMENT);
+        assertThat(lost.getNow(Duration.ZERO)).isGreaterThanOrEqualTo(STOP);
+    }
+
+    @Test
+    void aLeaderThatReachesNobodyGoesOnOnlyIfItIsItsOwnQuorum() {
+        sim.network().isolate("a", List.of("b", "c"));
+        for (boolean confirmed : List.of(false, true, false)) {
+            var vouched = clock.vouchForLeader(a.nanoTime(), CompletableFuture.completedFuture(confirmed));
+            sim.run(Duration.ofSeconds(5));
+            assertThat(vouched).isCompletedWithValue(confirmed);
+        }
+    }
+
+    @Test
     void manyShortStopsAddUp() {
         long before = a.nanoTime();
         for (int i = 0; i < 1000; i++) {
