@@ -14,6 +14,7 @@ import io.cutline.shard.WriteResult;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -30,6 +31,7 @@ import java.util.concurrent.Future;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 
 /** Sends one bulk's items, all at once or a slice at a time. Each index gets a slice's writes in one call, and the calls run side by side. */
 final class BulkWrites {
@@ -37,6 +39,9 @@ final class BulkWrites {
     interface Sender {
         CompletableFuture<List<WriteResult>> write(IndexInfo index, List<Write> writes, double share);
     }
+
+    /** A document that shares its bit with another only shares that one's refusal. */
+    private static final int ID_BITS = 1 << 18;
 
     private final Sender documents;
     private final WriteTargets targets;
@@ -46,6 +51,12 @@ final class BulkWrites {
     private final UnaryOperator<Write> inItsRound;
     private final Map<String, Part> parts = new HashMap<>();
     private final Map<UUID, Part> byIndex = new LinkedHashMap<>();
+
+    /** Of the writes whose name could not be resolved, and which their client will send again. */
+    private final BitSet unresolvedIds = new BitSet();
+
+    /** Why, by that name. */
+    private final Map<String, WriteResult> unresolvedNames = new HashMap<>();
 
     /** Present while writes that wait for a new field are put off. */
     private Optional<Supplier<BloomFilter<CharSequence>>> putOff = Optional.empty();
@@ -82,14 +93,11 @@ final class BulkWrites {
         Set<Part> used = new LinkedHashSet<>();
         for (BulkItem item : items) {
             switch (item) {
-                case BulkItem.Valid(var _, String index, Write write) -> {
-                    Part part = parts.computeIfAbsent(index, this::partFor);
-                    used.add(part);
-                    part.writes.add(inItsRound.apply(write));
-                }
+                case BulkItem.Valid valid -> used.add(parts.computeIfAbsent(valid.index(), this::partFor));
                 case BulkItem.Invalid _ -> errors = true;
             }
         }
+        deal(items);
         if (!begun) {
             // Not sooner: on a busy node hundreds of bulks could find room at once, before any of them is under way.
             room.ask();
@@ -97,6 +105,30 @@ final class BulkWrites {
         }
         used.forEach(Part::send);
         used.forEach(Part::await);
+    }
+
+    /** One name of an index may fail while another works. No write may pass such a failed one, whose second try would undo it. */
+    private void deal(List<BulkItem> items) {
+        Map<String, WriteResult> failures = new HashMap<>();
+        unresolvedNames.forEach(
+                (name, failure) -> failures.put(targets.documents().likelyTarget(name), failure));
+        for (BulkItem item : items) {
+            if (item instanceof BulkItem.Valid(var _, String name, Write write)) {
+                Part part = parts.get(name);
+                if (unresolvedNames.containsKey(name)) {
+                    unresolvedIds.set(bitOf(write));
+                } else if (!failures.isEmpty() && unresolvedIds.get(bitOf(write))) {
+                    part.index
+                            .map(index -> failures.get(index.name()))
+                            .ifPresent(failure -> part.unsent.put(part.writes.size(), failure));
+                }
+                part.add(inItsRound.apply(write));
+            }
+        }
+    }
+
+    private static int bitOf(Write write) {
+        return Math.floorMod(write.id().hashCode(), ID_BITS);
     }
 
     boolean hasErrors() {
@@ -120,6 +152,10 @@ final class BulkWrites {
             return byIndex.computeIfAbsent(part.index.get().uuid(), _ -> part);
         } catch (CutlineException | CompletionException e) {
             part.unresolved = e;
+            WriteResult failure = PendingWrites.failed(1, e).getFirst();
+            if (failure.invitesResend()) {
+                unresolvedNames.put(name, failure);
+            }
             return part;
         }
     }
@@ -178,8 +214,19 @@ final class BulkWrites {
         /** By shard. A write that its client will send again must not be passed by those of later slices. */
         private final Map<Integer, WriteResult> stopped = new HashMap<>();
 
+        /** The results of those that must not be sent, by their places in {@link #writes}. */
+        private final Map<Integer, WriteResult> unsent = new HashMap<>();
+
         Part(String name) {
             this.name = name;
+        }
+
+        void add(Write write) {
+            WriteResult stop = stopped.isEmpty() ? null : stopped.get(shardOf(write));
+            if (stop != null) {
+                unsent.put(writes.size(), stop);
+            }
+            writes.add(write);
         }
 
         void send() {
@@ -191,10 +238,11 @@ final class BulkWrites {
                     index = Optional.of(mapped.join());
                 }
                 IndexInfo resolved = index.orElseThrow(() -> unresolved);
-                List<Write> sent = stopped.isEmpty()
+                List<Write> sent = unsent.isEmpty()
                         ? writes
-                        : writes.stream()
-                                .filter(write -> !stopped.containsKey(shardOf(write)))
+                        : IntStream.range(0, writes.size())
+                                .filter(place -> !unsent.containsKey(place))
+                                .mapToObj(writes::get)
                                 .toList();
                 double share = room.shareOf(name);
                 var pending = new PendingWrites(resolved, sent, (to, some) -> documents.write(to, some, share));
@@ -217,10 +265,9 @@ final class BulkWrites {
             if (mapped.state() == Future.State.SUCCESS) {
                 index = Optional.of(mapped.resultNow());
             }
-            Map<Integer, WriteResult> earlier = Map.copyOf(stopped);
             unreported = new ArrayDeque<>(writes.size());
             for (Write write : writes) {
-                WriteResult stop = earlier.isEmpty() ? null : earlier.get(shardOf(write));
+                WriteResult stop = unsent.isEmpty() ? null : unsent.remove(unreported.size());
                 WriteResult result = stop == null ? answers.next() : stop;
                 unreported.add(result);
                 if (PendingWrites.PUT_OFF.equals(result)) {

@@ -10,6 +10,7 @@ import io.cutline.core.data.FieldType;
 import io.cutline.core.data.Mapping;
 import io.cutline.net.health.PeerHealth;
 import io.cutline.net.state.Admin;
+import io.cutline.net.state.AliasWrites;
 import io.cutline.net.state.Catalog;
 import io.cutline.net.state.ClusterState;
 import io.cutline.net.state.GroupInfo;
@@ -51,6 +52,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Bulks of three times the memory for requests. Unless a test makes the index, each item is answered with 404. */
 class LargeBulkTest {
@@ -69,6 +72,7 @@ class LargeBulkTest {
     private final AtomicLong seqNos = new AtomicLong();
     private volatile ClusterState known = ClusterState.EMPTY;
     private volatile Runnable atTheLastWrite;
+    private volatile boolean isOutOfTouch;
     private int port;
 
     @BeforeEach
@@ -83,7 +87,9 @@ class LargeBulkTest {
             @Override
             public CompletableFuture<ClusterState> sync() {
                 lookUps.incrementAndGet();
-                return CompletableFuture.completedFuture(state());
+                return isOutOfTouch
+                        ? CompletableFuture.failedFuture(ErrorCode.UNAVAILABLE.error("no leader"))
+                        : CompletableFuture.completedFuture(state());
             }
         };
         var meters = new SimpleMeterRegistry();
@@ -157,18 +163,37 @@ class LargeBulkTest {
                 .containsExactly(IDS.size() + 1, IDS.size() + 2);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void noWritePassesOneToItsDocumentThatFailedUnderAnotherName(boolean inALaterSlice)
+            throws IOException, InterruptedException {
+        known = known.withIndex(index("t", Mapping.EMPTY))
+                .withIndex(index("u", Mapping.EMPTY).withAliases(Map.of("alias", AliasWrites.ALWAYS), 0));
+        isOutOfTouch = true;
+        String item = "{\"create\":{\"_index\":\"%s\",\"_id\":\"%s\"}}\n{}\n";
+        String body = item.formatted("u", "a")
+                + item.formatted("alias", "a")
+                + (inALaterSlice ? BODY : "")
+                + item.formatted("u", "b")
+                + item.formatted("t", "a")
+                + item.formatted("u", "a");
+
+        assertThat(Json.MAPPER.readTree(post(body).body()).findValues("create"))
+                .map(result -> result.get("status").asInt())
+                .containsExactly(201, 503, 201, 201, 503);
+    }
+
+    private static IndexInfo index(String name, Mapping mapping) {
+        var group = new GroupInfo(new UUID(1, name.hashCode()), 0, 1, List.of("a"), List.of("a"));
+        return new IndexInfo(
+                name, new UUID(0, name.hashCode()), 0, true, new IndexSettings(1, 0, 1), mapping, List.of(group));
+    }
+
     /** Gives the results of those two writes. All others must be saved. */
     private List<JsonNode> writeTwiceToADocumentWithANewField() throws IOException, InterruptedException {
         var mapping = new Mapping(
                 List.of(new Mapping.Field("k", FieldType.LONG, Map.of())), Map.of("", Mapping.Dynamic.TRUE), "", 0, 0);
-        known = known.withIndex(new IndexInfo(
-                "t",
-                new UUID(0, 0),
-                0,
-                true,
-                new IndexSettings(1, 0, 1),
-                mapping,
-                List.of(new GroupInfo(new UUID(1, 0), 0, 1, List.of("a"), List.of("a")))));
+        known = known.withIndex(index("t", mapping));
         String item = "{\"index\":{\"_id\":\"%s\"}}\n{\"%s\":1}\n";
         String body = item.formatted("a", "new") + BODY + item.formatted("a", "k") + item.formatted("last", "k");
         List<JsonNode> items =
