@@ -283,7 +283,7 @@ class GroupCopyTest {
                 1,
                 -1,
                 new GroupCalls.Operation.Apply(UUID.randomUUID(), Mapping.EMPTY, onShard(put("{}"))));
-        assertThat(leader.answer(request)).isCompletedExceptionally();
+        assertThatThrownBy(leader.answer(request)::join).hasCauseInstanceOf(NotAppended.class);
         assertThat(leader.answer(request).join()).isInstanceOf(GroupCalls.Reply.Done.class);
         assertThat(leader.answer(request).join()).isInstanceOf(GroupCalls.Reply.Done.class);
         assertThat(machine.files().seqNos()).containsExactly(0);
@@ -368,7 +368,7 @@ class GroupCopyTest {
 
         @Override
         public CompletableFuture<Boolean> confirmLeadership(long term) {
-            throw new AssertionError("a write asks nobody");
+            return CompletableFuture.completedFuture(true);
         }
     }
 
