@@ -8,7 +8,6 @@ and the import then deletes the document. Its tombstone keeps every later import
 The source is a stand-in for OpenSearch, with one page under way as the documents are deleted. With `control` the job sends `index` actions.
 """
 
-import http.server
 import json
 import subprocess
 import sys
@@ -16,11 +15,11 @@ import threading
 from collections import Counter
 from typing import Any
 
-from lib import PORT, PRODUCT, SCRATCH, Cluster, say, spawn
+from lib import Cluster, say
+from stand_in_source import live, prepare_import
 from verdict import end, must
 
 COUNT = 3000
-live: list[Any] = []
 copying = False
 page_is_read, deletes_are_done = threading.Event(), threading.Event()
 
@@ -36,39 +35,10 @@ def empty_source() -> None:
     live.clear()
 
 
-def answer(path: str, body: Any) -> Any:
-    if "_refresh" in path:
-        return {"_shards": {"failed": 0}}
-    if "_count" in path:
-        return {"count": len(live)}
-    if "_search" in path:
-        query = body.get("query", {})
-        bounds = query.get("range", {}).get("_seq_no", {"gt": -1, "lte": 2**63})
-        hits = [hit for hit in live if bounds["gt"] < hit["_seq_no"] <= bounds["lte"]]
-        hits = [hit for hit in hits if "ids" not in query or hit["_id"] in query["ids"]["values"]]
-        return {"hits": {"hits": hits[:: -1 if "desc" in str(body.get("sort")) else 1][: body.get("size", 10)]}}
-    settings = {"index": {"uuid": "u", "number_of_shards": "1"}}
-    return {"orders": {"aliases": {}, "mappings": {"properties": {"n": {"type": "long"}}}, "settings": settings}}
-
-
-class Source(http.server.BaseHTTPRequestHandler):
-    protocol_version = "HTTP/1.1"
-
-    def do_POST(self) -> None:
-        body = json.loads(self.rfile.read(int(self.headers.get("Content-Length", 0))) or "{}")
-        text = json.dumps(answer(self.path, body)).encode()
-        if copying and "range" in body.get("query", {}):
-            page_is_read.set()
-            deletes_are_done.wait(60)
-        self.send_response(200)
-        self.send_header("Content-Length", str(len(text)))
-        self.end_headers()
-        self.wfile.write(text)
-
-    do_GET = do_POST
-
-    def log_message(self, *_: Any) -> None:
-        pass
+def hold_page(_: list[Any]) -> None:
+    if copying:
+        page_is_read.set()
+        deletes_are_done.wait(60)
 
 
 def action(i: int) -> list[Any]:
@@ -82,11 +52,8 @@ def count() -> Any:
 
 
 write_source(1)
-spawn(http.server.ThreadingHTTPServer(("127.0.0.1", PORT + 100), Source).serve_forever)
 with Cluster(1, "512m") as c:
-    command = [f"{PRODUCT}/bin/cutline", "import", f"http://127.0.0.1:{PORT + 100}", "orders"]
-    command += ["--http", c.nodes[0]["http"], "--progress-file", f"{SCRATCH}/orders-{PORT}.import.json"]
-    subprocess.run([*command, "--prepare"], check=True, stdout=subprocess.DEVNULL)
+    command = prepare_import(c.nodes[0]["http"], hold_page)
     copying = True
     copy = subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
     if not page_is_read.wait(60):

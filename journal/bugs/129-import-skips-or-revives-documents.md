@@ -25,7 +25,7 @@ A writer deleted a document by a query and created it again. The copy answered 4
 Now the check reads the source again after it has deleted, and writes what it finds over its own document or tombstone, on a condition that any writer's change breaks. It checks those writes in turn, and after three rounds names what still differs.
 `ImportTest.aCreateThatMetTheImportsOutdatedDocumentIsCopied` failed without that.
 
-A writer's own document is never replaced. Beside writers, one whose version is not below the source's may still be on its way there, and no reading of the two sides can tell. It is now named as `kept`.
+A writer's own document is never replaced. Beside writers, one whose version is not below the source's may still be on its way there, and no reading of the two sides can tell. It was named as `kept`, until [bug 246](246-import-succeeds-with-a-wrong-copy.md) made it count.
 
 ## A deleted document showed until the next check
 

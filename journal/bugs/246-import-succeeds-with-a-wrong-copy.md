@@ -2,17 +2,25 @@
 
 **Found by** a model's independent reading of the importer, and then staged beside OpenSearch.
 
-| how it showed | cause | fix |
+| how it showed | cause | what was tried first |
 | --- | --- | --- |
-| A document that reached only OpenSearch, after its shard had been read, was missing in silence | Counts say nothing beside writers, and only the copy's ids were looked up in the source | If the source moves, it is read once more and each document is compared |
-| The source made a document anew at a lower external version. The import called its own outdated one `kept` | Any higher version was taken for a write on its way to OpenSearch | That excuse holds only while the source's document is older than the import |
-| The next run called that document `kept`, and exited with 0. A model's independent reading of the first fix found this | A run that failed deleted its progress file, so the document was older than the next one | The file is rewound, and keeps the first start until a run exits with 0 |
-| The advised write on both sides got 409 in the copy | Its external version was below the copy's | The copy's version is printed. The advice is to go above it, or to import into a new index |
+| A document that reached only OpenSearch, after its shard had been read, was missing in silence | Counts say nothing beside writers, and only the copy's ids were looked up in the source | To compare each document if the source moves |
+| The source made a document anew at a lower external version. The import called its own outdated one `kept` | Any higher version was taken for a write on its way to OpenSearch | To excuse only a document that is older than the import |
+| The next run called that document `kept`, and exited with 0 | It was older than that run | To keep the first start in the progress file. That failed if the file was lost |
+| A write or delete that only the copy took was `kept` | The same excuse | |
+| A document that writers kept updating lacked a field, and was not named | Any write that reached the copy ended the doubt | |
+| A write that only the copy took after its page went unnoticed, if the source then rested | Equal counts were believed | |
 
-**Not chosen.** To write over the outdated document by its sequence number leaves the higher version, so the copy would refuse the writer's next changes. It is named, and the exit code is 1.
+**Fix.** Versions and ages excuse nothing any more. Every run ends by comparing each document, and watches those that differ, once a second, until they are the same on both sides.
+`Difference` follows each field by itself. If one side keeps a value for 15 looks that the other lacks, the document is named and the exit code is 1. With the source at rest, five looks do.
+The verdict no longer rests on the progress file. `kept`, the comparisons during the copy and the rewinding of that file are gone.
 
-**Tests.** `ImportTest.whatTheCopyLacksIsNamedBesideWriters` and `itsOwnOutdatedDocumentIsNotKeptForItsHigherVersion`. Both failed without the fix. The second also runs the import again, unmended and then mended as advised.
+**Not chosen.** To write over the outdated document by its sequence number leaves the higher version, so the copy would refuse the writer's next changes.
+To fail for each document that is never seen equal would fail every import beside a fast counter, since the two sides cannot be read at one instant.
 
-**Cost.** Beside writers, both sides are read once more, which was not timed. A write that comes here first, and takes over 15 s to reach OpenSearch, counts as a difference if its document has changed there during the import. A run after a failed one reads what was written since the first start with one thread for each shard.
+**Tests.** In `ImportTest`: `writesToOneFieldExcuseNoOther`, `whatOnlyTheCopyTookAfterItsPageIsNamed`, `whatTheCopyLacksIsNamedBesideWriters` and `itsOwnOutdatedDocumentIsNotKeptForItsHigherVersion`. Also `repro/import_excuses_a_busy_document.py`.
+`aCopyEqualsItsSourceAfterACrashAmidWritesAndDeletes` had demanded exit code 0 while 100 documents differed. It now demands that just those are named, and exit code 0 beside writers once OpenSearch has them.
 
-**Left.** A write or delete that only the copy took, of a document that is older than the import, is still named as `kept` with exit code 0 while the source moves. It looks the same as one that is on its way. So does what an earlier run named, if its progress file is lost or `--external-versions` is switched. A run with the writers paused counts both.
+**Cost.** Both sides are read once more, also if nothing writes. A write that takes over 15 s from one side to the other gives exit code 1. A document that never rests holds up the end by 30 s.
+
+**Left.** A value that both sides keep changing throughout those 30 s is not compared. It is then the writers' and not the import's, and its document is named as `busy`.

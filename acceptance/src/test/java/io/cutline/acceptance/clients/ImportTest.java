@@ -27,6 +27,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -299,7 +300,7 @@ class ImportTest {
                 "--external-versions");
 
         assertThat(run.exitCode()).as(run.output()).isEqualTo(1);
-        assertThat(run.output()).contains("differs: 1 has other values").doesNotContain("kept:");
+        assertThat(run.output()).contains("differs: 1 has other values");
 
         AtomicInteger written = new AtomicInteger();
         Program unmended = importThrough(
@@ -313,13 +314,59 @@ class ImportTest {
 
         assertThat(unmended.exitCode()).as(unmended.output()).isEqualTo(1);
         assertThat(unmended.output())
-                .contains("differs: 1 has other values in the copy, at version 100", "above both sides'")
-                .doesNotContain("kept:");
+                .contains("differs: 1 has other values in the copy, at version 100", "above both sides'");
 
         putInBoth("/reborn/_doc/1?version_type=external&version=101", "{\"v\": 2}");
         Program.run(Map.of(), command("reborn", "--external-versions")).require();
         assertThat(copy.get("/reborn/_doc/1").json().at("/_source/v").asInt()).isEqualTo(2);
         assertThat(progressFile("reborn")).doesNotExist();
+    }
+
+    @Test
+    void writesToOneFieldExcuseNoOther() throws IOException {
+        fill("hot", 2);
+        Program.run(Map.of(), command("hot")).require();
+        source.post("/hot/_update/1", "{\"doc\": {\"paid\": 1}}").require();
+        AtomicInteger written = new AtomicInteger();
+
+        // A write comes between each reading of the source and that of the copy.
+        Program run = importThrough("hot", body -> {
+            if (body.contains("\"ids\"") || (body.contains("range") && written.get() < 30)) {
+                String update = "{\"doc\": {\"v\": " + written.incrementAndGet() + "}}";
+                for (String path : List.of("/hot/_update/0", "/hot/_update/1")) {
+                    List.of(source, copy)
+                            .forEach(side -> side.post(path, update).require());
+                }
+            }
+        });
+
+        assertThat(namedBy(run)).containsExactly(1);
+        assertThat(run.output()).contains("busy: 0 ");
+        assertThat(run.exitCode()).isEqualTo(1);
+    }
+
+    @Test
+    void whatOnlyTheCopyTookAfterItsPageIsNamed() throws IOException {
+        fill("strayed", 20);
+        AtomicBoolean isFirst = new AtomicBoolean(true);
+
+        Program run = importThrough("strayed", _ -> {
+            if (copy.get("/strayed/_doc/1").ok() && isFirst.getAndSet(false)) {
+                copy.put("/strayed/_doc/1", "{}").require();
+            }
+        });
+
+        assertThat(namedBy(run)).containsExactly(1);
+        assertThat(run.exitCode()).isEqualTo(1);
+    }
+
+    private static List<Integer> namedBy(Program run) {
+        return Pattern.compile("differs: (\\d+)")
+                .matcher(run.output())
+                .results()
+                .map(line -> Integer.valueOf(line.group(1)))
+                .sorted()
+                .toList();
     }
 
     private void putInBoth(String path, String document) {
@@ -462,14 +509,16 @@ class ImportTest {
             copy.bulk(action(index, RESERVED - 1, 99, false, true)).require();
         }
         AtomicBoolean paused = new AtomicBoolean();
-        CompletableFuture<Void> writing = Threads.start(() -> writeToBoth(index, versioned, paused));
+        CompletableFuture<Void> writing = Threads.start(() -> writeToBoth(index, versioned, 101, paused));
+        String mode = "--external-versions=" + versioned;
         try {
-            String mode = "--external-versions=" + versioned;
             killOnceUnderWay(command(index, mode, "--page-size=10", "--parallel=1"), progressFile(index));
             Thread.sleep(Duration.parse(System.getProperty("cutline.importPause", "PT0S")));
-            assertThat(Program.run(Map.of(), command(index, mode, "--page-size=200"))
-                            .require())
-                    .contains("Going on after");
+            Program resumed = Program.run(Map.of(), command(index, mode, "--page-size=200"));
+            assertThat(resumed.output()).contains("Going on after");
+            assertThat(namedBy(resumed))
+                    .isEqualTo(IntStream.range(0, RESERVED / 2).boxed().toList());
+            assertThat(resumed.exitCode()).isEqualTo(1);
         } finally {
             paused.set(true);
         }
@@ -484,13 +533,22 @@ class ImportTest {
         List<String> expected = states(source, index, ids, versioned);
         assertThat(expected).anyMatch(state -> state.contains("missing"));
         assertThat(states(copy, index, ids, versioned)).isEqualTo(expected);
+
+        paused.set(false);
+        writing = Threads.start(() -> writeToBoth(index, versioned, 1_000_000_000, paused));
+        try {
+            Program.run(Map.of(), command(index, mode)).require();
+        } finally {
+            paused.set(true);
+        }
+        writing.join();
         assertThat(copy.get("/" + index + "/_settings").body()).doesNotContain("gc_deletes");
         assertThat(progressFile(index)).doesNotExist();
     }
 
-    private void writeToBoth(String index, boolean versioned, AtomicBoolean paused) {
+    private void writeToBoth(String index, boolean versioned, long firstVersion, AtomicBoolean paused) {
         Random random = new Random(1);
-        for (long version = 101; !paused.get(); ) {
+        for (long version = firstVersion; !paused.get(); ) {
             StringBuilder bulk = new StringBuilder();
             for (int i = 0; i < 10; i++) {
                 bulk.append(action(

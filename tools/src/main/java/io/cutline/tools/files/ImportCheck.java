@@ -1,9 +1,9 @@
 package io.cutline.tools.files;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import io.cutline.tools.client.Json;
 import io.cutline.tools.client.RestClient;
-import io.cutline.tools.files.ImportProgress.Range;
 import io.cutline.tools.util.Threads;
 import java.net.HttpURLConnection;
 import java.time.Duration;
@@ -20,7 +20,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -30,8 +29,13 @@ import java.util.stream.Stream;
  * difference that lasts.
  */
 final class ImportCheck {
-    static final Duration WRITES_UNDER_WAY = Duration.ofSeconds(5);
-    private static final int LOOKS = 3;
+    private static final Duration BETWEEN_LOOKS = Duration.ofSeconds(1);
+
+    /** For so many looks a write may be on one side only, if the source takes no other. */
+    private static final int LOOKS_AT_REST = 5;
+
+    private static final int LOOKS_BESIDE_WRITERS = 15;
+    private static final int CORRECTIONS = 3;
     private static final int IDS_IN_A_QUERY = 100_000;
     private static final int CONFLICT = 409;
 
@@ -41,31 +45,9 @@ final class ImportCheck {
     private final int pageSize;
     private final int parallel;
     private final boolean versionsCompare;
-    private final Predicate<Range> predatesImport;
 
     /** The versions of the tombstones that this has left since the check began, by id. */
     private final Map<String, Long> takenBack = new ConcurrentHashMap<>();
-
-    /** When the source last wrote or deleted a document. */
-    private enum Origin {
-        OLDER_THAN_IMPORT,
-        /** It may have been made anew, at a version below that of the copy's outdated one. */
-        WRITTEN_SINCE
-    }
-
-    /** What both sides have under one id. A version is -1 where nothing is known of it, and a tombstone has one. */
-    private record Difference(
-            String id, long versionThere, long seqNoThere, long versionHere, long seqNoHere, boolean isHere) {
-        @Override
-        public String toString() {
-            return id
-                    + (versionThere < 0
-                            ? " is only in the copy"
-                            : isHere
-                                    ? " has other values in the copy"
-                                    : versionHere < 0 ? " is missing in the copy" : " is deleted in the copy");
-        }
-    }
 
     ImportCheck(
             OpenSearchIndex source,
@@ -73,9 +55,7 @@ final class ImportCheck {
             ImportRound round,
             int pageSize,
             int parallel,
-            boolean versionsCompare,
-            Predicate<Range> predatesImport) {
-        this.predatesImport = predatesImport;
+            boolean versionsCompare) {
         this.round = round;
         this.source = source;
         this.copy = copy;
@@ -84,19 +64,12 @@ final class ImportCheck {
         this.versionsCompare = versionsCompare;
     }
 
-    /** The ids under which the copy has another document than these, or a tombstone. */
-    List<String> doubted(List<Row.Document> documents) {
-        Map<String, JsonNode> here =
-                lookUp(documents.stream().map(Row.Document::id).toList());
-        return documents.stream()
-                .filter(document ->
-                        here.get(document.id()).has("_version") && !isSame(document, here.get(document.id())))
-                .map(Row.Document::id)
-                .toList();
-    }
-
-    /** Gives the number of documents that differ. */
-    long settle(List<SentPages.Page> pages) {
+    /** Deletes or replaces what the import has written, where the source has changed it since. */
+    void settle(List<SentPages.Page> pages) {
+        // Without rounds, a node may confirm an update and leave the sequence number as it was.
+        if (round.number() == 0) {
+            return;
+        }
         source.refresh();
         takenBack.clear();
         List<SentPages.Sent> moved = pages.stream()
@@ -104,25 +77,10 @@ final class ImportCheck {
                 .gather(Gatherers.mapConcurrent(parallel, this::movedOrDeleted))
                 .flatMap(List::stream)
                 .toList();
-        Set<String> unsure = ConcurrentHashMap.newKeySet();
-        // Without rounds, a node may confirm an update and leave the sequence number as it was.
-        if (round.number() > 0) {
-            // What it writes may be outdated in its turn.
-            for (int look = 0; look < LOOKS; look++) {
-                moved = batches(moved)
-                        .flatMap(some -> correct(some, unsure).stream())
-                        .toList();
-            }
+        // What it writes may be outdated in its turn.
+        for (int i = 0; i < CORRECTIONS; i++) {
+            moved = batches(moved).flatMap(some -> correct(some).stream()).toList();
         }
-        moved.forEach(sent -> unsure.add(sent.id()));
-        Map<String, Origin> suspects = new HashMap<>();
-        pages.forEach(page -> page.doubted().forEach(id -> suspects.put(id, originOf(page.range()))));
-        unsure.forEach(id -> suspects.put(id, Origin.WRITTEN_SINCE));
-        return nameLasting(suspects);
-    }
-
-    private Origin originOf(Range page) {
-        return predatesImport.test(page) ? Origin.OLDER_THAN_IMPORT : Origin.WRITTEN_SINCE;
     }
 
     /**
@@ -132,7 +90,7 @@ final class ImportCheck {
      */
     long nameUnmatched(Consumer<Consumer<OpenSearchIndex.Page>> pages) {
         AtomicLong count = new AtomicLong();
-        Map<String, Origin> suspects = new HashMap<>();
+        Set<String> suspects = new HashSet<>();
         pages.accept(page -> {
             Map<String, JsonNode> here =
                     lookUp(page.documents().stream().map(Row.Document::id).toList());
@@ -140,7 +98,7 @@ final class ImportCheck {
                     .filter(document -> !isSame(document, here.get(document.id())))
                     .toList();
             synchronized (suspects) {
-                unmatched.forEach(document -> suspects.put(document.id(), originOf(page.range())));
+                unmatched.forEach(document -> suspects.add(document.id()));
                 if (suspects.size() >= IDS_IN_A_QUERY) {
                     count.addAndGet(nameLasting(suspects));
                     suspects.clear();
@@ -159,10 +117,9 @@ final class ImportCheck {
      * A deletion by query leaves no tombstone for a document that has yet to arrive. The copy is read before the source, so that
      * a document which was written again, there and then here, is either found there or has another sequence number.
      *
-     * @param touched gets the ids that it tries to change
      * @return what it has written
      */
-    private List<SentPages.Sent> correct(List<SentPages.Sent> sent, Set<String> touched) {
+    private List<SentPages.Sent> correct(List<SentPages.Sent> sent) {
         Set<SentPages.Sent> own = Set.copyOf(sent);
         Map<String, JsonNode> here =
                 lookUp(sent.stream().map(SentPages.Sent::id).distinct().toList());
@@ -174,7 +131,6 @@ final class ImportCheck {
                                 found.get("_source"))));
         Set<String> gone = new HashSet<>(here.keySet());
         gone.removeAll(newest(here.keySet(), false).keySet());
-        touched.addAll(gone);
         batchesOf(gone, parallel)
                 .forEach(some -> Threads.runAll(some.stream()
                         .<Runnable>map(id -> () -> delete(here.get(id)))
@@ -183,10 +139,7 @@ final class ImportCheck {
         int readIn = round.number();
         return newest(here.keySet(), true).values().stream()
                 .filter(there -> takenBack.containsKey(there.id()) || !isSame(there, here.get(there.id())))
-                .gather(Gatherers.mapConcurrent(parallel, there -> {
-                    touched.add(there.id());
-                    return replace(here.get(there.id()), there, readIn);
-                }))
+                .gather(Gatherers.mapConcurrent(parallel, there -> replace(here.get(there.id()), there, readIn)))
                 .flatMap(List::stream)
                 .toList();
     }
@@ -259,7 +212,7 @@ final class ImportCheck {
     /** Names the documents that only the copy has, and gives their number. */
     long nameStrays(int shards) {
         long count = 0;
-        Map<String, Origin> suspects = new HashMap<>();
+        Set<String> suspects = new HashSet<>();
         for (int shard = 0; shard < shards; shard++) {
             JsonNode rows;
             long after = -1;
@@ -269,7 +222,7 @@ final class ImportCheck {
                 batches(rows.valueStream().map(row -> row.get(0).asText()).toList())
                         .gather(Gatherers.mapConcurrent(parallel, this::missingThere))
                         .flatMap(List::stream)
-                        .forEach(id -> suspects.put(id, Origin.WRITTEN_SINCE));
+                        .forEach(suspects::add);
                 if (suspects.size() >= IDS_IN_A_QUERY) {
                     count += nameLasting(suspects);
                     suspects.clear();
@@ -295,62 +248,46 @@ final class ImportCheck {
         return ids.stream().filter(id -> !there.contains(id)).toList();
     }
 
-    /** A write that is under way is on one side only. So a document counts only if it differs again later, and no write has reached the copy. */
-    private long nameLasting(Map<String, Origin> suspects) {
+    /** A write that is under way is on one side only. So each document is watched until it is the same on both, or a difference has lasted. */
+    private long nameLasting(Set<String> suspects) {
+        Map<String, Difference> open = new TreeMap<>();
+        suspects.forEach(id -> open.put(id, new Difference()));
         long count = 0;
-        Map<String, Difference> before = differences(suspects.keySet());
-        for (int look = 1; !before.isEmpty(); look++) {
-            List<Long> position = source.position();
-            LockSupport.parkNanos(WRITES_UNDER_WAY.toNanos());
-            boolean atRest = source.position().equals(position);
-            Map<String, Difference> open = new TreeMap<>();
-            for (Difference now : differences(before.keySet()).values()) {
-                Difference then = before.get(now.id());
-                if (now.seqNoHere() != then.seqNoHere()) {
-                    continue;
-                }
-                if (!atRest && suspects.get(now.id()) == Origin.OLDER_THAN_IMPORT && mayBeNewerHere(now)) {
-                    System.err.println("kept: " + now + ", by a write that may have yet to reach OpenSearch");
-                } else if (look < LOOKS && !(atRest && now.equals(then))) {
-                    open.put(now.id(), now);
-                } else {
-                    System.err.println(
-                            "differs: " + now + (now.versionHere() < 0 ? "" : ", at version " + now.versionHere()));
+        List<Long> position = List.of();
+        int lastMove = 0;
+        for (int look = 0; look <= 2 * LOOKS_BESIDE_WRITERS && !open.isEmpty(); look++) {
+            if (look > 0) {
+                LockSupport.parkNanos(BETWEEN_LOOKS.toNanos());
+            }
+            List<Long> earlier = position;
+            position = source.position();
+            lastMove = position.equals(earlier) ? lastMove : look;
+            batches(List.copyOf(open.keySet())).forEach(ids -> dropEqual(ids, open));
+            for (String id : List.copyOf(open.keySet())) {
+                Difference difference = open.get(id);
+                if (difference.age() >= LOOKS_BESIDE_WRITERS
+                        || Math.min(look - lastMove, difference.looksAtRest()) >= LOOKS_AT_REST) {
+                    System.err.println("differs: " + id + " " + open.remove(id));
                     count++;
                 }
             }
-            before = open;
         }
+        open.keySet()
+                .forEach(id -> System.err.println(
+                        "busy: " + id + " is the same but for values that writers keep changing on both sides"));
         return count;
     }
 
-    /** A writer may have come here first. Without external versions, the copy counts a document's versions from 1. */
-    private boolean mayBeNewerHere(Difference difference) {
-        return difference.versionThere() >= 0
-                && difference.versionHere() >= difference.versionThere() + (versionsCompare ? 1 : 0);
-    }
-
-    private Map<String, Difference> differences(Collection<String> ids) {
-        Map<String, Difference> differences = new TreeMap<>();
-        batches(ids).forEach(some -> {
-            Map<String, Row.Document> there = source.documents(some, true);
-            lookUp(some).forEach((id, here) -> {
-                Optional<Row.Document> original = Optional.ofNullable(there.get(id));
-                if (!original.map(document -> isSame(document, here)).orElse(!here.has("_source"))) {
-                    differences.put(
-                            id,
-                            new Difference(
-                                    id,
-                                    original.map(document -> document.version().orElseThrow())
-                                            .orElse(-1L),
-                                    original.map(Row.Document::line).orElse(-1L),
-                                    here.path("_version").asLong(-1),
-                                    here.path("_seq_no").asLong(-1),
-                                    here.has("_source")));
-                }
-            });
+    private void dropEqual(List<String> ids, Map<String, Difference> open) {
+        Map<String, Row.Document> originals = source.documents(ids, true);
+        lookUp(ids).forEach((id, found) -> {
+            JsonNode there = originals.containsKey(id)
+                    ? OpenSearchIndex.tree(originals.get(id).source())
+                    : MissingNode.getInstance();
+            if (!open.get(id).remains(there, found)) {
+                open.remove(id);
+            }
         });
-        return differences;
     }
 
     private static boolean isSame(Row.Document there, JsonNode here) {

@@ -20,10 +20,8 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
-import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Visibility;
@@ -139,21 +137,15 @@ public final class ImportCommand implements Callable<Integer> {
         var unchecked = new SentPages(file.resolveSibling(file.getFileName() + ".sent"));
         ImportProgress progress = begin(file, description, unchecked);
         try (Router router = new Router(copy.nodes())) {
-            var check = new ImportCheck(
-                    source,
-                    () -> copy.upFirst(router),
-                    round,
-                    pageSize,
-                    parallel,
-                    externalVersions,
-                    page -> page.through() <= progress.state().lastAtStart(page.shard()));
+            var check =
+                    new ImportCheck(source, () -> copy.upFirst(router), round, pageSize, parallel, externalVersions);
             copyAll(
                     progress,
                     unchecked,
-                    new PageWriter(() -> importer(router), round, check, unchecked, description.mappings(), rounded),
+                    new PageWriter(() -> importer(router), round, unchecked, description.mappings(), rounded),
                     check);
-            boolean agree = haveTheSameIds(router, check, description, progress.state())
-                    && progress.state().differing() == 0;
+            long rejected = progress.state().rejected();
+            boolean agree = haveTheSameDocuments(router, check, description, rejected);
             if (agree) {
                 keepDeletes(copy.upFirst(router), null);
             } else {
@@ -164,14 +156,8 @@ public final class ImportCommand implements Callable<Integer> {
                         "An external version must be above both sides', and so must the document's later ones. "
                                 + "If its writer cannot go on from there, import into a new index, with --as.");
             }
-            if (agree && progress.state().rejected() == 0) {
-                progress.delete();
-                return 0;
-            }
-            // With a later start, the next run would take what differs now for older than the import, and might keep
-            // it.
-            progress.rewind(ranges(progress.state()::lastAtStart));
-            return 1;
+            progress.delete();
+            return agree && rejected == 0 ? 0 : 1;
         }
     }
 
@@ -187,33 +173,20 @@ public final class ImportCommand implements Callable<Integer> {
         return nodes.throughAny(index -> index.putSettings(Collections.singletonMap("gc_deletes", time)));
     }
 
-    /** But for those that were rejected. Each of the source's was sent, so equal counts at rest show that the copy has no others. */
-    private boolean haveTheSameIds(
-            Router router, ImportCheck check, RemoteIndex.Description description, ImportProgress.State state) {
-        copy.upFirst(router).throughAny(RemoteIndex::refresh);
+    /** But for those that were rejected. If the copy has each of the source's, equal counts at rest show that it has no others. */
+    private boolean haveTheSameDocuments(
+            Router router, ImportCheck check, RemoteIndex.Description description, long rejected) {
+        System.out.println("Comparing each document");
         List<Long> before = source.position();
+        long unmatched = check.nameUnmatched(each -> readAll(ranges(), each));
+        copy.upFirst(router).throughAny(RemoteIndex::refresh);
         long there = source.count();
         long here = copy.upFirst(router).throughAny(RemoteIndex::count);
-        long strays = 0;
-        if (here != there
-                || state.rejected() + state.differing() > 0
-                || !source.position().equals(before)) {
-            strays = check.nameStrays(
-                    description.settings().path("number_of_shards").asInt());
-        }
-        boolean isWrittenTo = !source.position().equals(before);
-        if (here != there) {
-            LockSupport.parkNanos(ImportCheck.WRITES_UNDER_WAY.toNanos());
-            here = copy.upFirst(router).throughAny(RemoteIndex::count);
-            isWrittenTo |= !source.position().equals(before);
-        }
         System.out.printf("OpenSearch has %,d documents, and %s has %,d%n", there, copy.name(), here);
-        if (isWrittenTo) {
-            System.out.println("They are being written to, so each document is compared.");
-            long unmatched = check.nameUnmatched(each -> readAll(ranges(state::lastAtStart), each));
-            return strays == 0 && unmatched <= state.rejected();
+        if (unmatched == 0 && here == there && source.position().equals(before)) {
+            return true;
         }
-        return strays == 0 && here <= there && here + state.rejected() >= there;
+        return check.nameStrays(description.settings().path("number_of_shards").asInt()) == 0 && unmatched <= rejected;
     }
 
     private void readAll(List<Range> ranges, Consumer<OpenSearchIndex.Page> each) {
@@ -240,7 +213,7 @@ public final class ImportCommand implements Callable<Integer> {
         long total = source.count();
         var bar = new ProgressBar(total);
         AtomicLong read = new AtomicLong();
-        List<Range> ranges = ranges(source::lastSeqNo);
+        List<Range> ranges = ranges();
         read(ranges, positions(0, ranges.size() - source.shards()), () -> 0, (page, _, _) -> {
             page.documents().forEach(document -> mapping.observe(document.source()));
             bar.show(Math.min(total, read.addAndGet(page.documents().size())));
@@ -278,17 +251,16 @@ public final class ImportCommand implements Callable<Integer> {
         if (found.isEmpty()) {
             unchecked.clear();
         }
-        return new ImportProgress(
-                file, found.orElseGet(() -> new ImportProgress.State(between, ranges(source::lastSeqNo), 0, 0, 0)));
+        return new ImportProgress(file, found.orElseGet(() -> new ImportProgress.State(between, ranges(), 0, 0)));
     }
 
     /** Enough ranges to keep all threads busy. Last comes one for each shard, of whatever is written from now on. */
-    private List<Range> ranges(IntToLongFunction lastSeqNo) {
+    private List<Range> ranges() {
         int pieces = Math.ceilDiv(2 * parallel, source.shards());
         List<Range> ranges = new ArrayList<>();
         List<Range> later = new ArrayList<>();
         for (int shard = 0; shard < source.shards(); shard++) {
-            long numbers = lastSeqNo.applyAsLong(shard) + 1;
+            long numbers = source.lastSeqNo(shard) + 1;
             for (int piece = 0; piece < pieces; piece++) {
                 ranges.add(new Range(shard, numbers * piece / pieces - 1, numbers * (piece + 1) / pieces - 1));
             }
@@ -314,7 +286,7 @@ public final class ImportCommand implements Callable<Integer> {
                 // A document that changed before its range was read has moved to the end of its shard.
                 source.refresh();
                 read(progress.state().ranges(), waiting, round::number, save);
-                progress.addDifferences(check.settle(unchecked.read()));
+                check.settle(unchecked.read());
                 unchecked.clear();
             }
         }

@@ -12,23 +12,14 @@ import java.util.Optional;
 
 /**
  * How far an import has come, kept in a file. It notes only what the cluster has acknowledged. It is not synced. Without it, an
- * import starts anew, and no longer knows what the source has written since its first run. Thread-safe.
+ * import starts anew. Thread-safe.
  */
 final class ImportProgress {
     /** The documents of one shard whose sequence numbers are above {@code after}, up to {@code through}. */
     record Range(int shard, long after, long through) {}
 
     /** @param between names the two indices by their uuids, and how documents are written */
-    record State(String between, List<Range> ranges, long read, long rejected, long differing) {
-        /** The shard's last sequence number when the import began. */
-        long lastAtStart(int shard) {
-            return ranges.stream()
-                    .filter(range -> range.shard() == shard && range.through() != Long.MAX_VALUE)
-                    .mapToLong(Range::through)
-                    .max()
-                    .orElse(-1);
-        }
-    }
+    record State(String between, List<Range> ranges, long read, long rejected) {}
 
     private final Path file;
     private State state;
@@ -57,16 +48,7 @@ final class ImportProgress {
         List<Range> ranges = new ArrayList<>(state.ranges());
         Range old = ranges.get(position);
         ranges.set(position, new Range(old.shard(), through, old.through()));
-        save(new State(state.between(), ranges, state.read() + read, state.rejected() + rejected, state.differing()));
-    }
-
-    synchronized void addDifferences(long count) {
-        save(new State(state.between(), state.ranges(), state.read(), state.rejected(), state.differing() + count));
-    }
-
-    /** The next run reads these ranges, and counts from nothing. */
-    synchronized void rewind(List<Range> ranges) {
-        save(new State(state.between(), ranges, 0, 0, 0));
+        save(new State(state.between(), ranges, state.read() + read, state.rejected() + rejected));
     }
 
     private void save(State next) {

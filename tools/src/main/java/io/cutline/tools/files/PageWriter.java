@@ -12,7 +12,6 @@ import java.util.function.Supplier;
 final class PageWriter {
     private final Supplier<Importer> importers;
     private final ImportRound round;
-    private final ImportCheck check;
     private final SentPages unchecked;
 
     /** Only their columns keep fewer digits than OpenSearch's. */
@@ -24,13 +23,11 @@ final class PageWriter {
     PageWriter(
             Supplier<Importer> importers,
             ImportRound round,
-            ImportCheck check,
             SentPages unchecked,
             JsonNode mappings,
             List<String> rounded) {
         this.importers = importers;
         this.round = round;
-        this.check = check;
         this.unchecked = unchecked;
         fineTimes = RemoteIndex.fieldsOf(mappings);
         fineTimes.values().removeIf(field -> !field.path("type").asText().equals("date_nanos"));
@@ -58,13 +55,10 @@ final class PageWriter {
             tally = importer.telling((document, seqNo) -> written.add(SentPages.Sent.of(document, seqNo)))
                     .send(fitting);
         } finally {
-            unchecked.add(new SentPages.Page(page.range(), page.documents().size(), written, List.of()));
+            unchecked.add(new SentPages.Page(page.range(), page.documents().size(), written));
         }
         copied.addAndGet(tally.saved());
         passedOver.addAndGet(tally.present());
-        if (written.size() + tally.rejected() < fitting.size()) {
-            unchecked.add(new SentPages.Page(page.range(), page.documents().size(), List.of(), check.doubted(fitting)));
-        }
         return tally.rejected() + documents.size() - fitting.size();
     }
 

@@ -6,7 +6,6 @@ import io.cutline.tools.client.Json;
 import io.cutline.tools.files.ImportProgress.Range;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,16 +25,12 @@ final class SentPages {
         }
 
         static Sent of(String id, long seqNo, JsonNode source) {
-            byte[] hash = Sha256.start().digest(source.toString().getBytes(StandardCharsets.UTF_8));
-            return new Sent(id, seqNo, ByteBuffer.wrap(hash).getLong());
+            return new Sent(id, seqNo, Sha256.brief(source.toString()));
         }
     }
 
-    /**
-     * @param size how many documents the range had
-     * @param doubted the ids under which the copy had something else
-     */
-    record Page(Range range, int size, List<Sent> sent, List<String> doubted) {}
+    /** @param size how many documents the range had */
+    record Page(Range range, int size, List<Sent> sent) {}
 
     private final Path file;
 

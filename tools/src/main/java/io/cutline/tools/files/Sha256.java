@@ -2,6 +2,8 @@ package io.cutline.tools.files;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
@@ -32,5 +34,11 @@ final class Sha256 {
             }
         }
         return HexFormat.of().formatHex(digest.digest());
+    }
+
+    /** The first 64 bits. */
+    static long brief(String text) {
+        return ByteBuffer.wrap(start().digest(text.getBytes(StandardCharsets.UTF_8)))
+                .getLong();
     }
 }
