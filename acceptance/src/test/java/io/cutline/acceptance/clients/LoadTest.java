@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
@@ -114,19 +115,10 @@ class LoadTest {
     void theStepsAroundTheRowsAreRepeatedToo() throws IOException {
         Path file = Files.writeString(dir.resolve("patient.csv"), "n\n1\n");
         Set<String> seen = ConcurrentHashMap.newKeySet();
-        HttpServer proxy = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-        proxy.createContext("/", exchange -> {
-            try (exchange) {
-                String method = exchange.getRequestMethod();
-                String path = exchange.getRequestURI().toString();
-                String body = new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8);
-                RestClient.Response answer = cluster.rest(0).send(method, path, body);
-                boolean isFirst = path.startsWith("/patient") && seen.add(method);
-                exchange.sendResponseHeaders(isFirst ? 503 : answer.status(), 0);
-                exchange.getResponseBody().write(answer.body().getBytes(StandardCharsets.UTF_8));
-            }
-        });
-        proxy.start();
+        HttpServer proxy =
+                proxy((request, answer) -> request.contains(" /patient") && seen.add(request.replaceFirst(" .*", ""))
+                        ? new RestClient.Response(503, answer.body())
+                        : answer);
         try {
             assertThat(load("patient", file, "127.0.0.1:" + proxy.getAddress().getPort())
                             .require())
@@ -199,7 +191,7 @@ class LoadTest {
         Path corrected = Files.writeString(dir.resolve("corrected.csv"), "k,n\na,1\nb,20\nc,3\nd,4\n");
         load("sheet", first, http).require();
         assertThat(load("sheet", corrected, http).output()).contains("an earlier edition", "nothing was loaded");
-        load("sheet", Files.writeString(dir.resolve("next.csv"), "k,n\na,1\ne,5\nf,6\n"), http)
+        load("sheet", Files.writeString(dir.resolve("next.csv"), "k,n\na,1\ne,5\nf,6\n"), http, "--append")
                 .require();
         assertThat(rows("SELECT count(*) FROM sheet")).hasToString("[[7]]");
         assertThat(load("sheet", corrected, http, "--append").require()).contains("4 rows loaded");
@@ -213,7 +205,7 @@ class LoadTest {
     }
 
     @Test
-    void anEditionIsKnownByItsValuesWhateverItsLength() throws IOException {
+    void anEditionIsRefusedWhateverItsLength() throws IOException {
         String http = cluster.node(0).http();
         String header = "k,zip,amount,day";
         String row = "%d,01067,10.50,2024-01-31";
@@ -228,7 +220,7 @@ class LoadTest {
         assertThat(load("editions", table(header, row, 0, 100), http, "--id", "k", "--replace")
                         .output())
                 .contains("an earlier edition");
-        load("editions", table(header, row, 95, 195), http).require();
+        load("editions", table(header, row, 95, 195), http, "--append").require();
         assertThat(rows("SELECT count(*) FROM editions")).hasToString("[[200]]");
     }
 
@@ -239,7 +231,8 @@ class LoadTest {
         assertThat(load("renamed", table("k,cost,quantity", "%d,5,7", 0, 10), http)
                         .output())
                 .contains("--append");
-        load("renamed", table("k,cost,quantity", "%d,5,7", 10, 20), http).require();
+        load("renamed", table("k,cost,quantity", "%d,5,7", 10, 20), http, "--append")
+                .require();
         assertThat(rows("SELECT count(*) FROM renamed")).hasToString("[[20]]");
     }
 
@@ -256,17 +249,67 @@ class LoadTest {
     }
 
     @Test
-    void anEditionThatChangesAFigureInEveryRowIsRefusedAndTheNextDaysIsNot() throws IOException {
+    void anEditionThatChangesEveryRowIsRefused() throws IOException {
         String http = cluster.node(0).http();
-        load("repriced", table("k,price", "%d,1", 0, 10), http).require();
-        assertThat(load("repriced", table("k,price", "%d,2", 0, 10), http).output())
-                .contains("an earlier edition");
+        String header = "k,rate_per_hour,town,day";
+        Path first = table(header, "%d,1,Kiev,2024-01-30", 0, 10);
+        load("repriced", first, http).require();
+
+        for (String row : List.of("%d,2,Kiev,2024-01-30", "%d,1,Kyiv,2024-01-30", "%d,1,Kiev,2024-01-31")) {
+            Program run = load("repriced", table(header, row, 0, 10), http);
+            assertThat(run.output()).contains("an earlier edition", "--append");
+            assertThat(run.exitCode()).isEqualTo(4);
+        }
         assertThat(rows("SELECT count(*) FROM repriced")).hasToString("[[10]]");
 
-        load("daily_prices", table("k,price,day", "%d,1,2024-01-30", 0, 10), http)
+        load("repriced", table(header, "%d,2,Kyiv,2024-01-31", 0, 10), http, "--append")
                 .require();
-        load("daily_prices", table("k,price,day", "%d,2,2024-01-31", 0, 10), http)
-                .require();
+        assertThat(load("repriced", first, http).require()).contains("0 rows loaded, 10 there already");
+    }
+
+    @Test
+    void rowsThatBringTheirIdsComeInPartsUnasked() throws IOException {
+        String http = cluster.node(0).http();
+        load("in_pieces", table("k,n", "%d,1", 0, 10), http, "--id=k").require();
+        load("in_pieces", table("k,n", "%d,1", 5, 15), http, "--id=k").require();
+        assertThat(rows("SELECT count(*) FROM in_pieces")).hasToString("[[15]]");
+    }
+
+    @Test
+    void anAnswerThatBreaksOffDoesNotShowAnEmptyIndex() throws IOException {
+        load("broken_off", table("k,n", "%d,1", 0, 10), cluster.node(0).http()).require();
+        var queries = new AtomicInteger();
+        HttpServer proxy = proxy((request, answer) -> request.equals("POST /_sql") && queries.incrementAndGet() <= 2
+                ? new RestClient.Response(200, "{\"rows\": [], \"error\": {\"reason\": \"a node has gone\"}}")
+                : answer);
+        try {
+            assertThat(load(
+                                    "broken_off",
+                                    table("k,n", "%d,1", 0, 11),
+                                    "127.0.0.1:" + proxy.getAddress().getPort())
+                            .output())
+                    .contains("an earlier edition");
+        } finally {
+            proxy.stop(0);
+        }
+    }
+
+    /** @param change gets each request's method and path, and the cluster's answer */
+    private HttpServer proxy(BiFunction<String, RestClient.Response, RestClient.Response> change) throws IOException {
+        HttpServer proxy = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        proxy.createContext("/", exchange -> {
+            try (exchange) {
+                String method = exchange.getRequestMethod();
+                String path = exchange.getRequestURI().toString();
+                String body = new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8);
+                RestClient.Response answer =
+                        change.apply(method + " " + path, cluster.rest(0).send(method, path, body));
+                exchange.sendResponseHeaders(answer.status(), 0);
+                exchange.getResponseBody().write(answer.body().getBytes(StandardCharsets.UTF_8));
+            }
+        });
+        proxy.start();
+        return proxy;
     }
 
     private Path table(String header, String row, int from, int to) throws IOException {
@@ -313,7 +356,7 @@ class LoadTest {
     }
 
     @Test
-    void aGrownFileOfWideRowsIsRefusedAndAnotherIsNot() throws IOException {
+    void aGrownFileOfWideRowsIsRefused() throws IOException {
         String row = "{\"n\": %d, \"text\": \"" + "word ".repeat(7000) + "\"}\n";
         String first = row.formatted(1) + row.formatted(2);
         Path file = dir.resolve("contracts.json");
@@ -323,7 +366,8 @@ class LoadTest {
         assertThat(load("contracts", Files.writeString(file, first + row.formatted(3)), http)
                         .output())
                 .contains("earlier edition");
-        load("contracts", Files.writeString(file, row.formatted(4)), http).require();
+        load("contracts", Files.writeString(file, row.formatted(4)), http, "--append")
+                .require();
         assertThat(rows("SELECT n FROM contracts ORDER BY n")).hasToString("[[1],[2],[4]]");
     }
 

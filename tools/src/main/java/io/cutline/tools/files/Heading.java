@@ -41,8 +41,6 @@ record Heading(List<String> words) {
             version wbs
             """);
 
-    private static final Set<String> OF_PERIODS_AND_IDS = setOf("batch hour id quarter run ts week year");
-
     static Heading of(String name) {
         return new Heading(BETWEEN_WORDS
                 .splitAsStream(name)
@@ -70,10 +68,6 @@ record Heading(List<String> words) {
 
     boolean suggestsCodes() {
         return !words.isEmpty() && OF_CODES.contains(words.getLast());
-    }
-
-    boolean suggestsPeriodsOrIds() {
-        return suggestsDays() || suggestsCodes() || words.stream().anyMatch(OF_PERIODS_AND_IDS::contains);
     }
 
     boolean suggestsDays() {

@@ -2,6 +2,8 @@ package io.cutline.tools.files;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cutline.tools.client.Json;
+import io.cutline.tools.client.RestClient;
+import java.net.HttpURLConnection;
 import java.util.List;
 import java.util.Map;
 
@@ -12,16 +14,16 @@ record Table(RemoteIndex index) {
     }
 
     JsonNode rows(String query, List<Object> parameters) {
-        return index.rest()
+        JsonNode answer = index.rest()
                 .post("/_sql", Json.write(Map.of("query", query, "params", parameters, "freshness", "latest")))
-                .require()
-                .required("rows");
-    }
-
-    List<String> column(String query, List<Object> parameters) {
-        return rows(query, parameters)
-                .valueStream()
-                .map(row -> row.get(0).asText())
-                .toList();
+                .require();
+        if (answer.has("error")) {
+            // An answer that breaks off has begun with status 200.
+            new RestClient.Response(
+                            HttpURLConnection.HTTP_UNAVAILABLE,
+                            answer.get("error").toString())
+                    .require();
+        }
+        return answer.required("rows");
     }
 }
