@@ -8,6 +8,7 @@ import itertools
 import subprocess
 import sys
 import threading
+from typing import Any
 
 from lib import Cluster, say, spawn
 from stand_in_source import live, prepare_import
@@ -44,7 +45,8 @@ with Cluster(1, "512m") as c:
     done.set()
     copied = c.call(0, "GET", "/orders/_doc/busy")[1]["_source"]
     say(f"exit code {run.returncode}:", run.stdout, run.stderr)
-    say(f"the source has {live['busy']['_source']}, and the copy {copied}")
+    original = next(hit["_source"] for hit in live if hit["_id"] == "busy")
+    say(f"the source has {original}, and the copy {copied}")
 if run.returncode == 0 and "paid" not in copied and "busy" not in run.stderr:
     end("BUG: the import succeeded in silence with a document that lacks a field", 1)
 end("ok", 0)
