@@ -19,6 +19,7 @@ public final class Ticket implements AutoCloseable {
     }
 
     private static final long READING = Long.MIN_VALUE;
+    private static final LongSupplier UNMETERED = () -> 0;
 
     final int shape;
     /** Of CPU. */
@@ -46,7 +47,7 @@ public final class Ticket implements AutoCloseable {
     volatile String countedFor;
 
     volatile long cpuNanos;
-    volatile LongSupplier usedSoFarNanos = () -> 0;
+    volatile LongSupplier usedSoFarNanos = UNMETERED;
     private volatile long pausedNanos = READING;
 
     Ticket(Admission admission, int shape, long expectedNanos, long nowNanos) {
@@ -104,5 +105,7 @@ public final class Ticket implements AutoCloseable {
     @Override
     public void close() {
         admission.close(this);
+        // An idle session keeps its last ticket, and the meter leads to rows that are no longer charged for.
+        usedSoFarNanos = UNMETERED;
     }
 }

@@ -9,6 +9,7 @@ import io.cutline.simulation.Simulation;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -39,6 +40,15 @@ class AdmissionTest {
         assertThat(begun(tickets)).isEqualTo(window + 1);
         tickets.getLast().close();
         assertThat(admission.waiting()).isEqualTo(100 - window - 2);
+    }
+
+    @Test
+    void aClosedTicketLetsGoOfItsQuery() {
+        Ticket ticket = admission.enter(1, Duration.ZERO);
+        LongSupplier query = () -> 7;
+        ticket.meterBy(query);
+        ticket.close();
+        assertThat(ticket.usedSoFarNanos).isNotSameAs(query);
     }
 
     @Test
