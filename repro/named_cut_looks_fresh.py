@@ -1,7 +1,8 @@
 """Q1, O37: the `age_ms` of a named cut goes by wall clocks, so a node whose clock is behind calls an old cut fresh.
 
 A cut holds every write acknowledged more than `age_ms` before the query, and wall clocks may be set to anything.
-With the argument `control` the clock is left alone. With `restart` the node is started again, which is expected to fail. Needs gcc.
+With the argument `control` the clock is left alone. With `restart` the node is started again.
+With `reboot` it also loses what it knew by the clock of its boot, which is expected to fail. Needs gcc.
 """
 
 import os
@@ -9,6 +10,7 @@ import struct
 import subprocess
 import sys
 import time
+from pathlib import Path
 
 from lib import PORT, SCRATCH, Cluster
 from verdict import end, must
@@ -39,8 +41,10 @@ with Cluster(1, "512m", "-Dcutline.cores=2") as c:
     time.sleep(10)
     if "control" not in sys.argv:
         os.pwrite(knob, struct.pack("i", 60), 0)
-    if "restart" in sys.argv:
+    if "restart" in sys.argv or "reboot" in sys.argv:
         c.stop(0)
+        if "reboot" in sys.argv:
+            Path(c.nodes[0]["data"], "sightings").unlink(missing_ok=True)
         c.start(0)
         c.green()
     answer = c.sql(0, "SELECT count(*) FROM t", cut="kept")

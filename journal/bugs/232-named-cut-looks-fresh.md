@@ -11,6 +11,9 @@ A model's review showed two gaps in that. So a node that starts now asks the met
 
 **The test.** `LateChangesTest.aNamedCutIsAtLeastAsOld…` and `aNodeThatStartsLater…`. The age at listing has none. It costs nothing that was measured. The age may be too high by the length of a poll, or of a time out of touch.
 
-**What is left.** Wall clocks still count for the time before a stop of every voter, until a starting node has its answer, and below level 8 (`repro/named_cut_looks_fresh.py restart`).
-Two runs that differ only in the length of a stop of every node, with the wall clocks set to agree, look the same to all. So the only safe age would be a constant of many years, for every named cut after every such stop.
+**A stop of every node.** The monotonic clock outlasts a process. So each node notes its times in the file `sightings`, within a second, and its next process takes them over in the same boot, on Linux.
+The tests are `LateChangesTest.aRestartedNodeKeeps…` and the script with `restart`.
+
+**What is left.** Wall clocks still count for the time before a node's reboot or its upgrade to this build, until a voter that knows better has answered, and below level 8 (`repro/named_cut_looks_fresh.py reboot`).
+Two runs that differ only in the length of a stop of every machine, with the wall clocks set to agree, look the same to all. So the only safe age would be a constant of many years, for every named cut after every such stop.
 That would keep the letter of the promise, and make the age useless wherever clocks are right. It was not built.

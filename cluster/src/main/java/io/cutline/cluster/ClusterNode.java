@@ -17,6 +17,7 @@ import io.cutline.cluster.disk.Roster;
 import io.cutline.cluster.history.Histories;
 import io.cutline.cluster.history.StoredState;
 import io.cutline.cluster.history.StoredStates;
+import io.cutline.cluster.meta.KeptSightings;
 import io.cutline.cluster.meta.KnownIndices;
 import io.cutline.cluster.meta.Logins;
 import io.cutline.cluster.meta.MetadataClient;
@@ -41,6 +42,7 @@ import io.cutline.net.health.PairDetours;
 import io.cutline.net.health.PeerHealth;
 import io.cutline.net.health.SecondClock;
 import io.cutline.net.state.Catalog;
+import io.cutline.net.state.Incarnation;
 import io.cutline.net.state.MetadataBlob;
 import io.cutline.net.state.NodeInfo;
 import io.cutline.net.transport.NettyTransport;
@@ -134,8 +136,9 @@ public final class ClusterNode implements AutoCloseable {
                 InstantSource.system(),
                 () -> catalog().state());
         transport.tellOfClocks(secondClock::hear);
+        Incarnation incarnation = Incarnations.of(config.bind(), folder.lockFile());
         catalog = new MetadataClient(
-                self.withIncarnation(Optional.of(Incarnations.of(config.bind(), folder.lockFile()))),
+                self.withIncarnation(Optional.of(incarnation)),
                 detours.withoutPings(),
                 scheduler,
                 secondClock,
@@ -146,6 +149,7 @@ public final class ClusterNode implements AutoCloseable {
         Scheduler diskRoom = own(new ThreadScheduler("disk room"));
         diskRoom.repeat(DeletedReplicas.PURGE_EVERY, folder.deleted()::purge);
         diskRoom.repeat(DiskRoom.MEASURE_EVERY, () -> catalog.report(DiskRoom.of(folder)));
+        KeptSightings.start(catalog, folder.cutSightings(), incarnation.lock(), diskRoom);
         metadata = new MetadataService(
                 detours,
                 raft,

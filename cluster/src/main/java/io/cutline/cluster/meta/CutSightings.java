@@ -27,6 +27,15 @@ final class CutSightings {
         byPin = next;
     }
 
+    /** Takes those of this node's last process, before the first state. */
+    synchronized void beginWith(Map<UUID, Long> earlier) {
+        byPin = earlier;
+    }
+
+    Map<UUID, Long> all() {
+        return byPin;
+    }
+
     Optional<Long> of(NamedCut cut) {
         return Optional.ofNullable(byPin.get(cut.pin()));
     }

@@ -18,6 +18,7 @@ import io.cutline.net.state.OtherClocks;
 import io.cutline.simulation.SimNode;
 import io.cutline.simulation.Simulation;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -273,6 +274,32 @@ class LateChangesTest {
         sim.run(Duration.ofSeconds(3));
 
         assertThat(late.listedFor(cut)).isBetween(Duration.ofSeconds(40), Duration.ofSeconds(45));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"same boot", "another boot", "damaged"})
+    void aRestartedNodeKeepsTheAgeOfANamedCutOnlyByTheClockOfItsBoot(String how, @TempDir Path folder)
+            throws IOException {
+        Path file = folder.resolve("sightings");
+        KeptSightings.start(clients.get("n2"), file, 1, sim.node("n2").orElseThrow());
+        var covered = new NamedCut.Covered(create(new UUID(0, 2)), List.of());
+        var cut = new NamedCut("then", new UUID(0, 9), NamedCut.Status.MAKING, 0, 0, 0, List.of(covered));
+        submit("n1", new Command.ChangeCuts(new CutChange.Begin(cut)));
+        sim.run(Duration.ofSeconds(35));
+        if (how.equals("damaged")) {
+            Files.writeString(file, "1 x y");
+        }
+
+        // A simulated start would draw another clock.
+        SimNode node = sim.node("n2").orElseThrow();
+        var next = new MetadataClient(
+                new NodeInfo("n2", "n2", "", "", "", true, false), node, node, () -> Optional.of(VOTERS));
+        KeptSightings.start(next, file, how.equals("another boot") ? 2 : 1, node);
+        next.start(_ -> true, () -> true, _ -> {});
+        sim.run(Duration.ofSeconds(3));
+
+        Duration least = Duration.ofSeconds(how.equals("same boot") ? 40 : 1);
+        assertThat(next.listedFor(cut)).isBetween(least, least.plusSeconds(5));
     }
 
     @Test
