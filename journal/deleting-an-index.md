@@ -42,6 +42,7 @@ So there is a new [lease](../cluster/src/main/java/io/cutline/cluster/meta/Lease
 - The node counts it from when it *sent* the poll, by its monotonic clock, so a pause or a slow answer only shortens it.
 - The leader [cuts it short](../cluster/src/main/java/io/cutline/cluster/meta/Grants.java) by the time since a quorum last confirmed it, which it asks twice a second. So a deposed leader's leases
   end within 10 s of its successor's election. Confirming each poll would have cost a round of messages for each of 500 polls a second.
+  Since [253](bugs/253-suspended-leader-grants-leases.md), polls wait for a shared confirmation instead.
 - A deletion finishes when each node has reported it, or last polled 10.5 s ago, or the deletion itself is that old. A new leader assumes that
   all nodes polled as its term began.
 - A statement checks the lease after it has its cut. While the lease holds, that is one reading of the clock. Otherwise it waits 4 s for a renewal.

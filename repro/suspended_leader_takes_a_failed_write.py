@@ -2,11 +2,13 @@
 
 A write expires by its leader's monotonic clock alone. Here the sender is cut off and the leader's machine is suspended, so
 nobody can be elected. The write fails after 20 s. The leader wakes, the client writes the document again, and the links return.
-With the argument `control` the leader is paused as long, but its clocks go on. Needs gcc.
+With the argument `control` the leader is paused as long, but its clocks go on.
+With `wall` its wall clock stands still too. Needs gcc.
 """
 
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from jumps import prepare, set_ahead
 from lib import Cluster, brief, say
@@ -14,7 +16,7 @@ from links import Links
 from verdict import end, must
 
 links = Links(3)
-prepare()
+prepare(("MONOTONIC", "BOOTTIME", "REALTIME") if "wall" in sys.argv else ("MONOTONIC", "BOOTTIME"))
 with Cluster(3, "512m", "-Dcutline.cores=2 -XX:TieredStopAtLevel=1") as c:
     c.create("t", 1, {"v": "keyword"})
     c.green()
@@ -35,8 +37,18 @@ with Cluster(3, "512m", "-Dcutline.cores=2 -XX:TieredStopAtLevel=1") as c:
     time.sleep(1)
     if "control" not in sys.argv:
         set_ahead(leader, suspended - time.monotonic())
+    if "wall" in sys.argv:
+        # Both writes reach the leader before any peer can reply to it.
+        links.cut = {(a, b) for a in range(3) for b in range(3)}
     c.signal(leader, "CONT")
-    must("through the leader:", c.call(leader, "PUT", "/t/_doc/1", {"v": "acknowledged"}))
+    with ThreadPoolExecutor() as pool:
+        later = pool.submit(c.call, leader, "PUT", "/t/_doc/1", {"v": "acknowledged"})
+        if "wall" in sys.argv:
+            time.sleep(0.15)
+            links.cut = links.cut - {(sender, leader)}
+            time.sleep(0.15)
+            links.cut = {link for link in links.cut if leader not in link}
+        must("through the leader:", later.result())
     links.heal()
     time.sleep(5)
     last = c.call(leader, "GET", "/t/_doc/1")

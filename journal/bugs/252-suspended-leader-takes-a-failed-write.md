@@ -13,4 +13,19 @@ A loss that both the wall clock and a peer show counts twice. With the larger of
 
 **The cost.** After a forward step of some clock, requests that are under way are sent again.
 
-**What is left.** If the leader's wall clock stopped too, it learns of the stop only from a peer's next reply, and can take such a write until then.
+## When its wall clock stopped too
+
+**How it showed.** It was first only read. With `wall`, the script lets a later write and then the failed one reach the woken leader before any peer's reply. The failed one won.
+
+**The fix.** A leader has its quorum confirm it before each entry of writes, and before each change to the metadata. The replies carry clocks, so the stop is known when expiry is judged.
+Where they carry none, as for an only voter, it probes a peer. If the quorum is too slow to confirm, any peer's clock will do.
+A stop after that look is harmless, since whatever could pass the write waits for replies of its own. So reads, cuts and the metadata's syncs now look for overdue writes after their replies.
+
+**Not built.** The sender could vouch instead. Then each entry would wait for its slowest sender, one that cannot be called could not write, and a stop just after its word would still need the above.
+
+**The tests.** `aLeaderThatHasYetToNoticeAStop…`, in `ResendSimulationTest` and `LateChangesTest`.
+
+**The cost.** One more round trip to the nearest follower for each entry. A node's groups share those messages. Entries are now encoded on one thread. None of that was measured.
+
+**What is left.** The peer that replies first may have stood still together with the leader, with all the clocks of both (`ResendSimulationTest.expectedToFail…`).
+And a leader that can call nobody, but is its own quorum or is reached by mailboxes, goes by its own clocks.

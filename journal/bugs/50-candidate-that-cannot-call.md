@@ -28,6 +28,7 @@ whichever node had led. Nothing was lost. Lost packets were not tried.
 **Fix.** Writes and `GET`s use the mailbox too, once their leader has answered no call for 2 s and no detour is known. And a node offers to collect for any peer whose reply to a ping says that its own pings go unanswered.
 
 A replaced process could collect those requests. That is no more than a client can do by connecting to it, so it meets the same checks of quorum and lease.
+That was staged on real nodes, with a predecessor that had led two of six groups. It collected its neighbour's questions about who leads, but was sent no write. All 24 writes and 24 `GET`s got 503, and none took effect after the partition.
 
 **Test.** `OneWayCallsTest.itPassesOnItsClientsRequests`, which fails without the offer. The script now says `ok` with `barred`.
 
