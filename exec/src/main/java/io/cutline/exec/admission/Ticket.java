@@ -19,7 +19,6 @@ public final class Ticket implements AutoCloseable {
     }
 
     private static final long READING = Long.MIN_VALUE;
-    private static final LongSupplier UNMETERED = () -> 0;
 
     final int shape;
     /** Of CPU. */
@@ -47,7 +46,7 @@ public final class Ticket implements AutoCloseable {
     volatile String countedFor;
 
     volatile long cpuNanos;
-    volatile LongSupplier usedSoFarNanos = UNMETERED;
+    volatile LongSupplier usedSoFarNanos = () -> 0;
     private volatile long pausedNanos = READING;
 
     Ticket(Admission admission, int shape, long expectedNanos, long nowNanos) {
@@ -106,6 +105,6 @@ public final class Ticket implements AutoCloseable {
     public void close() {
         admission.close(this);
         // An idle session keeps its last ticket, and the meter leads to rows that are no longer charged for.
-        usedSoFarNanos = UNMETERED;
+        usedSoFarNanos = () -> 0;
     }
 }
