@@ -89,8 +89,10 @@ final class CutRetention {
                 .filter(dated -> isOlder(dated, isSparing() ? LEASE_SPARINGLY_FROM_AGE : LEASE_FROM_AGE))
                 .sorted(Comparator.comparingLong(dated -> dated.cut().id()))
                 .toList();
-        hold(oldestNumbers(held.stream()), idsOf(held));
-        history.step(oldestNumbers(onOffer.stream()), outOfTouch(onOffer));
+        hold(firstNumbers(held.stream()), idsOf(held));
+        // The last cut of an index that has lost a shard stays on offer, and has old numbers for all the others.
+        history.need(firstNumbers(onOffer.stream()));
+        history.step(firstNumbers(onOffer.reversed().stream()), outOfTouch(onOffer));
         long passOnNanos = PASS_ON_FOR_NANOS + (isSparing() ? REPEAT_AFTER_NANOS : 0);
         heard.values().removeIf(old -> scheduler.nanoTime() - old.atNanos() > passOnNanos);
         Map<Integer, Map<UUID, Cut.Numbers>> byHops = new TreeMap<>(Comparator.reverseOrder());
@@ -170,12 +172,12 @@ final class CutRetention {
     }
 
     /** Of each index's latest epoch, since no earlier one can be read. */
-    private static Map<UUID, Cut.Numbers> oldestNumbers(Stream<DatedCut> oldestFirst) {
-        Map<UUID, Cut.Numbers> oldest = new LinkedHashMap<>();
-        oldestFirst.forEach(dated -> dated.cut()
+    private static Map<UUID, Cut.Numbers> firstNumbers(Stream<DatedCut> cuts) {
+        Map<UUID, Cut.Numbers> found = new LinkedHashMap<>();
+        cuts.forEach(dated -> dated.cut()
                 .indices()
                 .forEach((index, numbers) ->
-                        oldest.merge(index, numbers, (first, next) -> next.epoch() > first.epoch() ? next : first)));
-        return oldest;
+                        found.merge(index, numbers, (first, next) -> next.epoch() > first.epoch() ? next : first)));
+        return found;
     }
 }

@@ -195,6 +195,19 @@ class CutRetentionTest {
     }
 
     @Test
+    void theLastCutOfAnotherIndexIsKeptOnlyWhileThereIsRoom() {
+        lease.close();
+        world.declining.add(world.groups.getFirst().id());
+        world.sim.run(Duration.ofSeconds(2));
+        held = newest();
+        assertKeptFor(120);
+
+        room = new LocalShards.Room(60 / KeptHistory.MARGIN, room.diskBytes());
+
+        assertDroppedAfter(10);
+    }
+
+    @Test
     void aHeldCutThatIsOnlySuspectedOfFillingTheDiskIsWeighedAndKept() {
         replica.bytesPerRow = 10;
         assertKeptFor(60);
