@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -137,7 +138,7 @@ class MoveTest {
 
     @Test
     void noVoterGoesWhileTheRestCannotDoWithoutIt() throws IOException {
-        try (TestGroup group = new TestGroup(folder, "a", "b", "c")) {
+        try (TestGroup group = TestGroup.steady(folder, Duration.ofSeconds(6), "a", "b", "c")) {
             group.assertWhole();
             RaftReplica leader = group.leader("a").replica;
             group.stop("b");
