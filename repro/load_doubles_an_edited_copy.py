@@ -1,4 +1,4 @@
-"""O13, O49: `load` duplicates no row, and refuses an edited copy of a loaded file without --append.
+"""O13, docs/loading.md: `load` duplicates no row, and "an edited copy of a loaded file is refused, unless you give --append".
 
 Each of these edited copies is loaded on top of the first edition, with exit code 0, so its orders count twice.
 A case is fine if no order is there twice, as when the copy is refused. With the argument `control` the edit is one cell of a fully loaded file.

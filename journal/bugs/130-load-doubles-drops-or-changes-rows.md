@@ -4,7 +4,7 @@
 
 | how it showed | cause | fix |
 | --- | --- | --- |
-| A stopped, grown, resaved or widened file counted twice | Only rows of the new file were looked for, byte for byte | [Any other row needs `--append`](#editions-are-no-longer-guessed) |
+| A stopped, grown, resaved or widened file counted twice | Only rows of the new file were looked for, byte for byte | `EarlierEdition` finds suspects by their columns, and compares samples of both files by value. It also runs with `--id` |
 | A gzip file lost its later members | The JDK takes a broken header for the end | Commons Compress reads it |
 | Rows of NULLs, and rows equal to the header, were lost | They were always passed over | They are asked about, unless the header cannot be a row |
 | A second header with a byte order mark was a row | The mark was part of its first cell | The mark begins a file |
@@ -17,14 +17,17 @@
 
 **Tests.** `DataFileTest`, `LoadTest`, and the three scripts `load_doubles_an_edited_copy.py`, `load_misreads_more_files.py` and `load_misreads_parquet.py`.
 
-**Not chosen.** To pass over empty rows after a byte order mark would lose those of pandas' `utf-8-sig`.
+**Not chosen.** To sample every earlier file would read all ids at each load. To pass over empty rows after a byte order mark would lose those of pandas' `utf-8-sig`.
 To read INT96 as nanoseconds would overflow in the year 2262.
 
 **Cost.** A CSV file is read three times again, since the survey no longer stands in for the rehearsal. A million rows of six columns took 26 s in one run on three cores, between runs of 25 and 19 s at fd08bf64.
 Some files that loaded rightly are now asked about: a list of countries with Namibia,
 a sheet with empty rows, a quotient of twenty digits. The check for an edition waits for a cut.
 
-**Left.** Names are still evidence: a first row that says `Name`, serial days under `amount`, or the code `1.10` under `price`, is believed.
+**A copy with a figure changed in every row** passed for new data. It is now known by its keys, and a daily file passes by its date. One without a date has the bytes of a correction, and needs `--append`: its rows could not be told from the earlier ones anyway.
+That costs one more query (`LoadTest.anEditionThatChangesAFigure…`). To demand `--append` whenever the index holds another file was not chosen, since it would stop every script that loads a table in parts.
+
+**Left.** Names are still evidence: a first row that says `Name`, serial days under `amount`, or the code `1.10` under `price`, is believed. A copy with a text or a date changed in most rows passes for new data.
 No program could tell these (`expectedToFail…` in `DataFileTest`), since each has the very bytes of a clean file that means something else:
 
 | bytes | the clean file | the other |
@@ -32,30 +35,25 @@ No program could tell these (`expectedToFail…` in `DataFileTest`), since each 
 | `amount`, `45297` | an amount | 6 January 2024 |
 | `price`, `1.10` | a price | a version |
 | `Name`, `Rank` | a header and one name | two words |
+| the same rows with other dates | the next day's figures | a correction |
 
-To ask about each would refuse every table of text, and every price that ends in 0. Those load rightly at fd08bf64, and are far more common than their doubles, so users would lose. `--type`, `--columns` and `--date-format` say what is meant.
+To ask about each would refuse every table of text, every price that ends in 0, and every daily file. Those load rightly at fd08bf64, and are far more common than their doubles, so users would lose. `--type`, `--columns`, `--date-format` and `--id` say what is meant.
 
-## Editions are no longer guessed
+With `--id`, a user who may not query gets no check for an edition that was loaded without it.
 
-A model's independent test broke each way of knowing an edited copy by its values.
+## Corrected tables that were still doubled
 
-| tried | what it loaded twice |
-| --- | --- |
-| Half of a sample is there, byte for byte | a stopped, grown, resaved or widened file |
-| Samples of both files, compared by value | wide rows, renamed headers, another `--id` |
-| Those too | a figure changed in every row |
-| Keys, guessed from types and names | keys of several columns, zip codes, a figure called `rate_per_hour`, and any text or date changed in most rows |
+A model's independent test found three (`repro/load_doubles_a_corrected_table.py`, and now `LoadTest.aLargeEditionIsKnownByKeys…`).
 
-No such rule can be right, since a correction of dates has the very bytes of the next day's file.
+| table | cause | fix |
+| --- | --- | --- |
+| a key of several columns | Each column was compared apart, and any 1,000 rows were taken | Whole keys are looked up, and one by one if the answer is full. That costs up to 20 more queries |
+| zip codes as the key | Text of digits was not looked up | It is, without its leading zeros |
+| a figure called `rate_per_hour` | `hour` made it a key | No name with `per` is one, nor a fraction under a name such as `rate` |
 
-**Fix.** `OtherRows` looks only at ids. Without `--append`, a file is refused if the index has a document from anywhere else, and none from this file. With `--id`, it is refused if some document's id is not the value of that field.
-The message names such a document, both readings, and the option. The samples, the comparison of values and the guessing of keys are gone.
+Keys are still a guess. A whole number under a name such as `year_total` is taken for one, and a table whose keys repeat is not checked by them.
 
-A query whose answer broke off after status 200 was taken for one with no more rows, here and in the check of `import`. It is now asked again.
+A query whose answer broke off after status 200 was taken for one with no more rows, here and in the check of `import`. It is now asked again (`LoadTest.anAnswerThatBreaksOff…`).
 
-**Tests.** In `LoadTest`, `anEditionThatChangesEveryRowIsRefused` and `anAnswerThatBreaksOffDoesNotShowAnEmptyIndex`. Also `repro/load_doubles_a_corrected_table.py`.
-
-**Cost.** A script that loads a table in parts, or into an index that writers fill, stops with exit code 4 until it gives `--append`. That was why this rule was first turned down. But such a stop loses nothing, and doubled rows gave wrong sums in silence.
-A script that always gives `--append` has no check at all, so `--id` serves it better. With `--id`, the check reads every id of the index: 0.25 s for a million on three busy cores, or 1.8 s if the field is no plain column. `--append` skips it.
-
-**Left.** With `--id`, a load through a node with `--no-queries` gets no check. Two loads that begin at once may both find the index empty.
+**Tried and withdrawn.** Commit 4d2cfd26 demanded `--append` whenever the index had rows from anywhere else. That needs no guess, refused every edition in the tests, and saved some 400 lines.
+But it stopped each script of fd08bf64 that loads a table in parts. Those would then always give `--append`, and have no check at all.

@@ -16,4 +16,4 @@
 
 **Cost.** Ten wide rows stay in memory. A few more files need `--no-totals`. The tools link `core`, to match templates as the nodes do. Their own copy had taken `?` for a wildcard.
 
-The comparison of rows has since given way to [a rule that needs none](130-load-doubles-drops-or-changes-rows.md#editions-are-no-longer-guessed).
+**Left.** A renamed file of one column is loaded again. Seen once, with no test: a new file is refused as an edition, until `--append`, if its key is an unnamed first column and the others have few values.

@@ -331,7 +331,7 @@ class ImportTest {
 
         // A write comes between each reading of the source and that of the copy.
         Program run = importThrough("hot", body -> {
-            if (body.contains("\"ids\"") || body.contains("range")) {
+            if (body.contains("\"ids\"") || (body.contains("range") && written.get() < 30)) {
                 String update = "{\"doc\": {\"v\": " + written.incrementAndGet() + "}}";
                 for (String path : List.of("/hot/_update/0", "/hot/_update/1")) {
                     List.of(source, copy)

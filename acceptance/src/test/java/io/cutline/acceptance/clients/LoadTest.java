@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
@@ -191,7 +192,7 @@ class LoadTest {
         Path corrected = Files.writeString(dir.resolve("corrected.csv"), "k,n\na,1\nb,20\nc,3\nd,4\n");
         load("sheet", first, http).require();
         assertThat(load("sheet", corrected, http).output()).contains("an earlier edition", "nothing was loaded");
-        load("sheet", Files.writeString(dir.resolve("next.csv"), "k,n\na,1\ne,5\nf,6\n"), http, "--append")
+        load("sheet", Files.writeString(dir.resolve("next.csv"), "k,n\na,1\ne,5\nf,6\n"), http)
                 .require();
         assertThat(rows("SELECT count(*) FROM sheet")).hasToString("[[7]]");
         assertThat(load("sheet", corrected, http, "--append").require()).contains("4 rows loaded");
@@ -205,7 +206,7 @@ class LoadTest {
     }
 
     @Test
-    void anEditionIsRefusedWhateverItsLength() throws IOException {
+    void anEditionIsKnownByItsValuesWhateverItsLength() throws IOException {
         String http = cluster.node(0).http();
         String header = "k,zip,amount,day";
         String row = "%d,01067,10.50,2024-01-31";
@@ -220,7 +221,7 @@ class LoadTest {
         assertThat(load("editions", table(header, row, 0, 100), http, "--id", "k", "--replace")
                         .output())
                 .contains("an earlier edition");
-        load("editions", table(header, row, 95, 195), http, "--append").require();
+        load("editions", table(header, row, 95, 195), http).require();
         assertThat(rows("SELECT count(*) FROM editions")).hasToString("[[200]]");
     }
 
@@ -231,8 +232,7 @@ class LoadTest {
         assertThat(load("renamed", table("k,cost,quantity", "%d,5,7", 0, 10), http)
                         .output())
                 .contains("--append");
-        load("renamed", table("k,cost,quantity", "%d,5,7", 10, 20), http, "--append")
-                .require();
+        load("renamed", table("k,cost,quantity", "%d,5,7", 10, 20), http).require();
         assertThat(rows("SELECT count(*) FROM renamed")).hasToString("[[20]]");
     }
 
@@ -249,30 +249,40 @@ class LoadTest {
     }
 
     @Test
-    void anEditionThatChangesEveryRowIsRefused() throws IOException {
+    void anEditionThatChangesAFigureInEveryRowIsRefusedAndTheNextDaysIsNot() throws IOException {
         String http = cluster.node(0).http();
-        String header = "k,rate_per_hour,town,day";
-        Path first = table(header, "%d,1,Kiev,2024-01-30", 0, 10);
-        load("repriced", first, http).require();
-
-        for (String row : List.of("%d,2,Kiev,2024-01-30", "%d,1,Kyiv,2024-01-30", "%d,1,Kiev,2024-01-31")) {
-            Program run = load("repriced", table(header, row, 0, 10), http);
-            assertThat(run.output()).contains("an earlier edition", "--append");
-            assertThat(run.exitCode()).isEqualTo(4);
-        }
+        load("repriced", table("k,price", "%d,1", 0, 10), http).require();
+        assertThat(load("repriced", table("k,price", "%d,2", 0, 10), http).output())
+                .contains("an earlier edition");
         assertThat(rows("SELECT count(*) FROM repriced")).hasToString("[[10]]");
 
-        load("repriced", table(header, "%d,2,Kyiv,2024-01-31", 0, 10), http, "--append")
+        load("daily_prices", table("k,price,day", "%d,1,2024-01-30", 0, 10), http)
                 .require();
-        assertThat(load("repriced", first, http).require()).contains("0 rows loaded, 10 there already");
+        load("daily_prices", table("k,price,day", "%d,2,2024-01-31", 0, 10), http)
+                .require();
     }
 
     @Test
-    void rowsThatBringTheirIdsComeInPartsUnasked() throws IOException {
+    void aLargeEditionIsKnownByKeysOfAnyKindAndItsNextPartIsNot() throws IOException {
+        Map<String, IntFunction<String>> tables = Map.of(
+                "store,product,region,amount", n -> "s%d,p%d,r%d".formatted(n % 28, n / 28 % 28, n / 784),
+                "zip,amount", "%06d"::formatted,
+                "name,rate_per_hour", "worker%d"::formatted);
         String http = cluster.node(0).http();
-        load("in_pieces", table("k,n", "%d,1", 0, 10), http, "--id=k").require();
-        load("in_pieces", table("k,n", "%d,1", 5, 15), http, "--id=k").require();
-        assertThat(rows("SELECT count(*) FROM in_pieces")).hasToString("[[15]]");
+        for (var each : tables.entrySet()) {
+            String header = each.getKey();
+            IntFunction<String> key = each.getValue();
+            String index = header.replace(',', '_');
+            load(index, table(header, n -> key.apply(n) + ",1", 0, 20_000), http)
+                    .require();
+            assertThat(load(index, table(header, n -> key.apply(n) + ",2", 0, 20_000), http)
+                            .output())
+                    .as(header)
+                    .contains("an earlier edition");
+            load(index, table(header, n -> key.apply(n) + ",1", 20_000, 21_000), http)
+                    .require();
+            assertThat(rows("SELECT count(*) FROM " + index)).hasToString("[[21000]]");
+        }
     }
 
     @Test
@@ -313,9 +323,13 @@ class LoadTest {
     }
 
     private Path table(String header, String row, int from, int to) throws IOException {
+        return table(header, row::formatted, from, to);
+    }
+
+    private Path table(String header, IntFunction<String> row, int from, int to) throws IOException {
         return Files.write(
                 Files.createTempFile(dir, "table", ".csv"),
-                Stream.concat(Stream.of(header), IntStream.range(from, to).mapToObj(row::formatted))
+                Stream.concat(Stream.of(header), IntStream.range(from, to).mapToObj(row))
                         .toList());
     }
 
@@ -356,7 +370,7 @@ class LoadTest {
     }
 
     @Test
-    void aGrownFileOfWideRowsIsRefused() throws IOException {
+    void aGrownFileOfWideRowsIsRefusedAndAnotherIsNot() throws IOException {
         String row = "{\"n\": %d, \"text\": \"" + "word ".repeat(7000) + "\"}\n";
         String first = row.formatted(1) + row.formatted(2);
         Path file = dir.resolve("contracts.json");
@@ -366,8 +380,7 @@ class LoadTest {
         assertThat(load("contracts", Files.writeString(file, first + row.formatted(3)), http)
                         .output())
                 .contains("earlier edition");
-        load("contracts", Files.writeString(file, row.formatted(4)), http, "--append")
-                .require();
+        load("contracts", Files.writeString(file, row.formatted(4)), http).require();
         assertThat(rows("SELECT n FROM contracts ORDER BY n")).hasToString("[[1],[2],[4]]");
     }
 

@@ -41,6 +41,9 @@ record Heading(List<String> words) {
             version wbs
             """);
 
+    private static final Set<String> OF_PERIODS_AND_IDS =
+            setOf("batch hour id postcode quarter run ts week year zip zipcode");
+
     static Heading of(String name) {
         return new Heading(BETWEEN_WORDS
                 .splitAsStream(name)
@@ -68,6 +71,11 @@ record Heading(List<String> words) {
 
     boolean suggestsCodes() {
         return !words.isEmpty() && OF_CODES.contains(words.getLast());
+    }
+
+    boolean suggestsPeriodsOrIds() {
+        return !words.contains("per")
+                && (suggestsDays() || suggestsCodes() || words.stream().anyMatch(OF_PERIODS_AND_IDS::contains));
     }
 
     boolean suggestsDays() {

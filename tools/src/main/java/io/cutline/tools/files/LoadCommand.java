@@ -57,11 +57,10 @@ public final class LoadCommand implements Callable<Integer> {
     boolean replace;
 
     /**
-     * Skips the query that looks for other rows in the index. It is off because the rows of an edited file would count
-     * twice. Turn it on for a file of new rows, or for nodes with --no-queries.
-     * See journal/bugs/130-load-doubles-drops-or-changes-rows.md.
+     * Skips the query that looks for an earlier edition of the file. It is off because the rows of an edited file
+     * would count twice. Turn it on if they should, or if the user may not query. See journal/loading-files.md.
      */
-    @Option(names = "--append", description = "Adds the rows although the index has others, which they might repeat.")
+    @Option(names = "--append", description = "Adds the rows even if another file has put most of them there.")
     boolean append;
 
     @Option(names = "--shards", paramLabel = "N", description = "For a new index.")
@@ -123,8 +122,12 @@ public final class LoadCommand implements Callable<Integer> {
         } else {
             Map<String, String> added = reading(() -> columnsToAdd(existing.get(), data));
             rehearsal = rehearse(data, ids, added, existing.get().mappings());
-            if (!append && rehearsal.lines() > 0) {
-                requireNoOtherRows(nodes, existing.get().mappings(), ids);
+            if (!append) {
+                requireFirstEdition(
+                        nodes.throughAny(index -> EarlierEdition.suspects(
+                                new Table(index), existing.get().mappings(), ids, rehearsal)),
+                        data,
+                        ids);
             }
             if (!added.isEmpty()) {
                 nodes.throughAny(index -> {
@@ -173,20 +176,13 @@ public final class LoadCommand implements Callable<Integer> {
                 data, ids, replace && idField != null, new Digits(fields, new NewFields(mappings), options::mayRound)));
     }
 
-    private void requireNoOtherRows(Gateways nodes, JsonNode mappings, Ids ids) {
-        Optional<String> other = nodes.throughAny(index -> OtherRows.findIn(new Table(index), mappings, ids));
-        if (other.isPresent()) {
+    private void requireFirstEdition(List<EarlierEdition> suspects, DataFile data, Ids ids) throws IOException {
+        if (reading(() -> EarlierEdition.isAmong(suspects, data, ids))) {
             throw new IllegalStateException(
-                    "%s has rows %s, such as the one with the id %s. %s may be new rows or a copy of those, so nothing was loaded. "
-                                    .formatted(
-                                            name,
-                                            idField == null
-                                                    ? "that are not from this very file"
-                                                    : "whose id is not their " + idField,
-                                            other.get(),
-                                            sourceName())
-                            + "To add its rows beside them, give --append. "
-                            + "If they are an earlier edition, delete the index and load it anew; with --id, later editions can --replace their rows");
+                    "rows of %s are in %s already, from another file or an earlier edition of this one, so nothing was loaded. "
+                                    .formatted(sourceName(), name)
+                            + "To correct them, delete the index and load it anew; with --id, later editions can --replace their rows. "
+                            + "To have them twice, give --append");
         }
     }
 

@@ -1,21 +1,36 @@
 package io.cutline.tools.files;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * A reading of a file to its end, before anything is changed.
  *
  * @param lines the line of its last row
+ * @param sample some of its rows, from all over it. Wide ones are among them only if most are wide
+ * @param probes those, many more, and the first and the last ones
  */
-record Rehearsal(long lines) {
+record Rehearsal(long lines, List<String> sample, List<String> probes) {
+    static final int LONGEST_NARROW = 32 << 10;
+    private static final int SAMPLED = 20;
+    private static final int WIDE_SAMPLED = 10;
+    private static final int PROBES = 500;
+
     /** @param replacing whether a row is to replace the document that has its id, so that no two rows may share one */
     static Rehearsal of(DataFile file, Ids ids, boolean replacing, Digits digits) throws IOException {
+        Lottery<String> sample = new Lottery<>(SAMPLED);
+        Lottery<String> more = new Lottery<>(PROBES);
+        Lottery<String> wide = new Lottery<>(WIDE_SAMPLED);
+        long wideRows = 0;
+        List<String> ends = new ArrayList<>();
         LongStream.Builder idHashes = LongStream.builder();
         long last = 0;
         long good = 0;
@@ -30,6 +45,17 @@ record Rehearsal(long lines) {
                     case Row.Document document -> {
                         good++;
                         digits.see(document);
+                        if (document.source().length() <= LONGEST_NARROW) {
+                            sample.offer(document.source());
+                            more.offer(document.source());
+                            ends.add(document.source());
+                            if (ends.size() > 2 * SAMPLED) {
+                                ends.remove(SAMPLED);
+                            }
+                        } else {
+                            wideRows++;
+                            wide.offer(document.source());
+                        }
                         if (replacing) {
                             idHashes.add(Sha256.brief(document.id()));
                         }
@@ -42,7 +68,11 @@ record Rehearsal(long lines) {
         }
         digits.requireAllKept();
         requireDistinctIds(file, ids, idHashes.build().sorted().toArray());
-        return new Rehearsal(last);
+        List<String> sampled = 2 * wideRows > good ? wide.kept() : sample.kept();
+        return new Rehearsal(
+                last,
+                sampled,
+                Stream.of(sampled, more.kept(), ends).flatMap(List::stream).toList());
     }
 
     /** Only the ids whose hashes repeat are ever in memory. */

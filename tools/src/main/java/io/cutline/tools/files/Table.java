@@ -26,4 +26,11 @@ record Table(RemoteIndex index) {
         }
         return answer.required("rows");
     }
+
+    List<String> column(String query, List<Object> parameters) {
+        return rows(query, parameters)
+                .valueStream()
+                .map(row -> row.get(0).asText())
+                .toList();
+    }
 }
