@@ -8,14 +8,15 @@ Found by a model's runs of the tests in a JVM that was stopped for up to 2 to 4 
 
 | where | fix |
 | --- | --- |
-| changes of members in `MembershipTest`, `LearnerTest` and `StaleDiskTest` | they ask again, but only if the leader has lost its term. `HalfChangedTest`, which asked again after any failure, does the same. A new case holds that a change takes one call and ends no term |
+| changes of members in `MembershipTest`, `LearnerTest` and `StaleDiskTest` | they ask again, but only if the leader has lost its term and a stall was measured. `HalfChangedTest`, which asked again after any failure, does the same. A new case holds that a change takes one call and ends no term |
 | three cases that expect one leader's refusal | an election timeout of 6 s, and no takeovers |
 | the bytes sent to a follower that applies nothing | the same limit, in each term, as each leader has its own allowance. That follower cannot be elected. A new term without a stall still fails the case |
-| a follower that the quorum needs | an election timeout of 3 s. Each write still has 5 s |
-| `TestCluster.rejoin` | it checks the advice and asks again after one refusal only: that the other history has no leader |
-| `VacancyTest` and `AbdicationTest`, which were skipped after a stall | an election timeout of 15 s, and the vacancy's question does not time out. They are always judged |
+| `TestCluster.rejoin` | it checks the advice and asks again after a measured stall and one refusal only: that the other history has no leader |
+| `VacancyTest` and `AbdicationTest`, which were skipped after a stall | an election timeout of 15 s, and the vacancy's question does not time out. They are always judged. How soon each thing happens is asserted apart, unless a stall was measured |
 
 Two checks became stricter. `DiscretionTest` allows one delete after a revocation, however long it takes. The harness's `Flood` measures the capacity again after every flood, and not only after the first three.
+
+A second model checked these changes by reading. It asked for the measured stalls, and had one longer timeout in `ReplicationTest` taken back.
 
 **The test.** With five bugs planted in `HandOver`, `Vacancy`, `Membership` and `ApplyBacklog`, the five changed cases that guard them failed. Under stalls, `VacancyTest` and `AbdicationTest` passed six runs with no skip.
 

@@ -16,6 +16,7 @@ import io.cutline.net.state.IndexSettings;
 import io.cutline.net.state.NodeTraits;
 import io.cutline.shard.Write;
 import io.cutline.shard.WriteResult;
+import io.cutline.simulation.Stalls;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -245,21 +246,23 @@ final class TestCluster implements AutoCloseable {
 
     /** For nodes that an override gave up, and that must not have joined by themselves, for this reason. */
     TestCluster rejoin(String reason, int... nodes) {
-        for (int node : nodes) {
-            eventually().pollInSameThread().until(() -> tryToRejoin(node, reason));
+        try (Stalls stalls = new Stalls(root)) {
+            for (int node : nodes) {
+                eventually().pollInSameThread().until(() -> tryToRejoin(node, reason, stalls));
+            }
         }
         return this;
     }
 
     /** A stall may cost the other history its leader just after the advice. The command is then refused, and changes nothing. */
-    private boolean tryToRejoin(int node, String reason) {
+    private boolean tryToRejoin(int node, String reason, Stalls stalls) {
         Health health = awaitProblem(node, reason);
         assertThat(health.status()).isEqualTo(Health.Status.RED);
         assertThat(health.problems().toString()).containsOnlyOnce("cutline admin rejoin");
         assertThat(node(node).joined()).isNotDone();
         CompletableFuture<Boolean> joined = node(node).rejoin();
         eventually().until(joined::isDone);
-        if (joined.isCompletedExceptionally()) {
+        if (joined.isCompletedExceptionally() && stalls.anyLasted(Duration.ofMillis(250))) {
             assertThat(joined.exceptionNow())
                     .hasMessageContaining("no other history of the metadata that has a leader");
             return false;

@@ -4,6 +4,7 @@ import static io.cutline.raft.TestGroup.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.core.rpc.ThreadScheduler;
+import io.cutline.simulation.Stalls;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -44,10 +45,16 @@ class AbdicationTest {
         TestGroup.Node sick = group.leader();
         // Unlike the replica's own term, that of its last entry does not rise with a rival's candidacy.
         long term = ((RatisReplica) sick.replica).last().term();
-        sick.machine.broken = true;
-        var _ = sick.replica.submit(term, new byte[1]);
-        eventually().until(() -> group.leader().term() > term);
-        assertThat(group.nodes()).anyMatch(node -> !node.equals(sick) && wasCalledToStand(node, term));
+        try (Stalls stalls = new Stalls(root)) {
+            long brokeNanos = System.nanoTime();
+            sick.machine.broken = true;
+            var _ = sick.replica.submit(term, new byte[1]);
+            eventually().until(() -> group.leader().term() > term);
+            Duration took = Duration.ofNanos(System.nanoTime() - brokeNanos);
+            assertThat(group.nodes()).anyMatch(node -> !node.equals(sick) && wasCalledToStand(node, term));
+            stalls.assertUnlessStalledFor(
+                    TestGroup.ELECTION_STALL, () -> assertThat(took).isLessThan(Duration.ofSeconds(4)));
+        }
     }
 
     /** Asks in turn with the messages, since an election may be won before the call that began it is on record. */

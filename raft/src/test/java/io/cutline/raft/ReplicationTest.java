@@ -99,7 +99,7 @@ class ReplicationTest {
 
     @Test
     void aFollowerThatTheQuorumNeedsIsSentMoreThanItHasApplied() throws IOException {
-        try (TestGroup group = new TestGroup(folder, TestGroup.PATIENT, "a", "b", "c")) {
+        try (TestGroup group = new TestGroup(folder, "a", "b", "c")) {
             group.assertWhole();
             group.leader("a");
             group.stop("b");

@@ -12,6 +12,7 @@ import io.cutline.core.rpc.Transport;
 import io.cutline.net.health.PeerHealth;
 import io.cutline.net.transport.NettyTransport;
 import io.cutline.raft.recovery.Roll;
+import io.cutline.simulation.Stalls;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -367,20 +368,22 @@ final class TestGroup implements AutoCloseable {
     }
 
     /** A stall may end a leadership, and the next leader is then asked. Any other failure fails the test. */
-    private static void changeMembers(Supplier<Node> leader, List<String> members) {
-        eventually().until(() -> {
-            RatisReplica asked = (RatisReplica) leader.get().replica;
-            long term = asked.term();
-            try {
-                asked.changeMembers(members).join();
-                return true;
-            } catch (CompletionException failure) {
-                if (asked.running().leads(term)) {
-                    throw failure;
+    private void changeMembers(Supplier<Node> leader, List<String> members) {
+        try (Stalls stalls = new Stalls(root)) {
+            eventually().until(() -> {
+                RatisReplica asked = (RatisReplica) leader.get().replica;
+                long term = asked.term();
+                try {
+                    asked.changeMembers(members).join();
+                    return true;
+                } catch (CompletionException failure) {
+                    if (asked.running().leads(term) || !stalls.anyLasted(ELECTION_STALL)) {
+                        throw failure;
+                    }
+                    return false;
                 }
-                return false;
-            }
-        });
+            });
+        }
     }
 
     /** Tries once. Each attempt has a value of its own, so a value that is applied twice shows. */

@@ -3,6 +3,7 @@ package io.cutline.raft;
 import static io.cutline.raft.TestGroup.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutline.simulation.Stalls;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -72,6 +73,16 @@ class VacancyTest {
         assertThat(group.leader().self()).isEqualTo("b");
         assertThat(former.confirmVacancy(term).join()).isFalse();
         assertThat(former.handedOverTerm()).isEmpty();
+    }
+
+    @Test
+    void itIsConfirmedWithinItsOwnTimeout() throws IOException {
+        try (Stalls stalls = new Stalls(root)) {
+            handOverIn(new TestGroup(root, TestGroup.PATIENT, "a", "b", "c"));
+            stalls.assertUnlessStalledFor(
+                    Duration.ofMillis(500),
+                    () -> assertThat(former.confirmVacancy(term).join()).isTrue());
+        }
     }
 
     @Test

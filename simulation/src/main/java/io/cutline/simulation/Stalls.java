@@ -53,12 +53,16 @@ public final class Stalls implements AutoCloseable {
         return Duration.ofNanos(Math.max(longestNanos, System.nanoTime() - lastNanos));
     }
 
+    public boolean anyLasted(Duration stall) {
+        return longest().compareTo(stall) >= 0;
+    }
+
     /** Fails with the assertion, unless the machine has stalled for that long. The rest of the test is then still judged. */
     public void assertUnlessStalledFor(Duration stall, Runnable assertion) {
         try {
             assertion.run();
         } catch (AssertionError failure) {
-            if (longest().compareTo(stall) < 0) {
+            if (!anyLasted(stall)) {
                 throw failure;
             }
             letOff = Optional.of("not judged, since the machine stalled for " + longest() + ": " + failure);

@@ -57,8 +57,10 @@ class LineItemsTest {
         twins.load(Fixture.tables(twins.postgres(), """
                 CREATE TABLE goods (name varchar);
                 INSERT INTO goods VALUES ('s1'), ('s2'), ('s2'), ('s7'), ('v1'), ('v4'), ('t0'), ('7'), ('12'), (NULL)"""), layout);
-        List<Query> queries =
-                Stream.generate(() -> RandomLineItems.next(dice)).limit(QUERIES).toList();
+        Query zerosOfTwoScales = Query.of("SELECT count(DISTINCT coalesce(price, 0)) FROM \"po.lines\"");
+        List<Query> queries = Stream.concat(
+                        Stream.generate(() -> RandomLineItems.next(dice)).limit(QUERIES), Stream.of(zerosOfTwoScales))
+                .toList();
         try (RandomOrders orders = new RandomOrders(twins, dice, layout)) {
             for (int round = 0; round < rounds; round++) {
                 new Report("line items, seed %d, %s, round %d".formatted(seed, layout, round), twins.compare(queries))
