@@ -15,4 +15,16 @@ Found by a model's independent test of the drivers. With `statement_cache_size=0
 
 **The cost.** Such a query gets that error where PostgreSQL would have made the change wait.
 
-**What is left.** A model's review read this. If the client describes the same text anew after the change, or 128 other texts, an older `prepare()` of it is no longer noticed. Outside a transaction PostgreSQL cannot notice it either.
+## Two descriptions in one transaction
+
+A model's review read that an older `prepare()` went unnoticed once the client had described the same text anew, or 128 others. asyncpg 0.31 then showed both.
+
+**The fix.** A transaction forgets no description. If two of one text differ, it gets 0A000 for any run of that text that asks for none. Those with different numbers of columns do not count, since asyncpg notices that itself, and so a new field fails no fresh query.
+
+**The tests.** `PgProtocolTest.aTransactionThatWasToldTwo…` and `aTransactionForgetsNoDescription`.
+
+**The cost.** After such a change a fresh query of that text fails too, until the transaction ends. Each text beyond 128 is charged 192 bytes until then.
+
+**What is left.** A `prepare()` from an earlier transaction can still be misread so (`PgProtocolTest.expectedToFail…`). PostgreSQL 15 gave the same swapped values. A new `prepare()` and a run of the old one are the very messages of one fresh query, so no server can tell them apart.
+
+**Not a bug.** After a new field, a `SELECT *` that psycopg 3.3 has prepared gets 0A000: each time in autocommit, and otherwise once. It does just the same on PostgreSQL 15.

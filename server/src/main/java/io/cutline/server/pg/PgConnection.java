@@ -40,7 +40,7 @@ final class PgConnection {
     private final Output out;
     private final Statements statements;
     private final Portals portals;
-    private final Descriptions told = new Descriptions();
+    private final Descriptions told;
     private Map<String, String> reported = Map.of();
     private State state = State.BUSY;
 
@@ -67,6 +67,7 @@ final class PgConnection {
         this.session = session;
         this.statements = new Statements(session);
         this.portals = new Portals(session);
+        this.told = new Descriptions(portals::charge);
         this.in = in;
         this.out = out;
     }
@@ -417,6 +418,9 @@ final class PgConnection {
 
     private void closePortals(boolean transactionEnded) {
         portals.closeIf(portal -> portal.isOver(transactionEnded));
+        if (transactionEnded) {
+            told.endTransaction();
+        }
     }
 
     private void checkpoint() {

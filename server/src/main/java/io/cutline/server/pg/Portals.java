@@ -99,7 +99,8 @@ final class Portals {
         }
     }
 
-    private void charge(long moreBytes) {
+    /** Also for what else the connection keeps until its transaction ends. */
+    void charge(long moreBytes) {
         if (moreBytes != 0) {
             session.chargeParameters(valueBytes + moreBytes);
             valueBytes += moreBytes;

@@ -81,6 +81,52 @@ class PgProtocolTest {
         assertThat(client.parseAndBind("", "rows 1").send('E', "", 0).sync()).contains("D(0)");
     }
 
+    private void describeUnnamed(String text) throws IOException {
+        client.send('P', "", text, (short) 0).send('D', 'S', "").sync();
+    }
+
+    private String runUndescribed(String text) throws IOException {
+        return client.parseAndBind("", text).send('E', "", 0).sync();
+    }
+
+    @Test
+    void aTransactionThatWasToldTwoDescriptionsOfATextGetsNoRowsByEither() throws IOException {
+        client.query("BEGIN");
+        describeUnnamed("rows 1");
+        sessions.columnName = "other";
+        describeUnnamed("rows 1");
+        assertThat(runUndescribed("rows 1")).contains("0A000").doesNotContain("D(0)");
+
+        client.query("COMMIT; BEGIN");
+        assertThat(runUndescribed("rows 1")).contains("D(0)");
+        sessions.columnName = "third";
+        describeUnnamed("rows 1");
+        assertThat(runUndescribed("rows 1")).contains("0A000").doesNotContain("D(0)");
+    }
+
+    @Test
+    void aTransactionForgetsNoDescription() throws IOException {
+        client.query("BEGIN");
+        for (int rows = 1; rows < 300; rows++) {
+            describeUnnamed("rows " + rows);
+        }
+        assertThat(runUndescribed("rows 2")).contains("D(0)");
+
+        sessions.columnName = "other";
+
+        assertThat(runUndescribed("rows 1")).contains("0A000").doesNotContain("D(0)");
+    }
+
+    /** Bug 243. PostgreSQL gives these rows too. */
+    @Test
+    void expectedToFailADescriptionFromAnEarlierTransactionCountsBesideANewOne() throws IOException {
+        describeUnnamed("rows 1");
+        sessions.columnName = "other";
+        describeUnnamed("rows 1");
+
+        assertThat(runUndescribed("rows 1")).contains("D(0)");
+    }
+
     @Test
     void onlyAChangeOfColumnsFailsABind() throws IOException {
         client.send('P', "s", "rows changed", (short) 0)
