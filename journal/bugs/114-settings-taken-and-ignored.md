@@ -20,7 +20,7 @@ A read-only session can no longer change users, and `DISCARD ALL` must come by i
 | `to_date('  ', 'YYYY')` | 22007, in place of 1 BC |
 | Two objects joined by `\|\|` (K20) | Was an error already |
 | A top-N by a sum skips a group that would overflow (K20) | Read, and not staged. It takes only sums of integers, which overflow after 4 billion rows in one group |
-| `n::regtype` grouped by `n::oid` (K20) | Left. The rows are those of `GROUP BY n`, where PostgreSQL gives an error |
+| `n::regtype` grouped by `n::oid` (K20) | [Fixed later](k20-casts-to-objects-as-keys.md) |
 
 **The tests.** `SessionTest.aValueThatWouldBeIgnoredIsRefused` and the two after it, and the last cases of `windows.sql`, `types.sql` and the golden `errors.txt`.
 

@@ -26,4 +26,4 @@ By their code, a prepared `DECLARE` or `COPY` beside a new field, and Parquet's 
 | A cycle of views through a former alias gives 42P17 when read | Read. PostgreSQL also takes a cycle, and fails the reader so. |
 | 32 array keys with `search_after` get 54001 | A clear refusal, though the manual does not give this limit. |
 | A recursion of 25,000 rounds, each with a scan, passed a timeout of 10 s | It is slow, and each round keeps 16 KB. PostgreSQL took 0.1 s. |
-| Keys of grouping sets under `NOT`, `RANGE` frames at a change of the clocks, sums of doubles, `n::regtype` grouped by `n::oid` (K20) | The manual lists them. Only the last was staged again: it gives the rows of `GROUP BY n`, where PostgreSQL refuses. No fix was tried. |
+| Keys of grouping sets under `NOT`, `RANGE` frames at a change of the clocks, sums of doubles, `n::regtype` grouped by `n::oid` (K20) | The manual lists them. Only the last was staged again: it gives the rows of `GROUP BY n`, where PostgreSQL refuses. That was [fixed later](k20-casts-to-objects-as-keys.md). |

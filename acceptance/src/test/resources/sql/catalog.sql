@@ -139,6 +139,20 @@ SELECT abs(n)::regtype::text FROM (VALUES (20), (-20)) AS v (n) GROUP BY abs(n):
 SELECT format_type(abs(n), NULL), count(*) FROM (VALUES (20), (-20)) AS v (n) GROUP BY abs(n)
 SELECT lower(s)::regtype::text FROM (VALUES ('int8'), ('INT8')) AS v (s) GROUP BY lower(s) HAVING to_regtype(lower(s)) > 0
 error SELECT format_type(n, NULL) FROM (VALUES (20)) AS v (n) GROUP BY abs(n)
+-- A cast to an object makes a key of its own.
+error SELECT n::regtype::text FROM (VALUES (20), (23), (20), (NULL)) AS v (n) GROUP BY n::oid
+error SELECT n::oid::bigint FROM (VALUES (20), (23), (20), (NULL)) AS v (n) GROUP BY n::regtype
+error SELECT n::regclass::bigint FROM (VALUES (20), (23), (20), (NULL)) AS v (n) GROUP BY n::regtype
+error SELECT oid::bigint FROM pg_type WHERE oid IN (16, 20) GROUP BY oid::regtype
+error SELECT oid::regtype::text FROM pg_type WHERE oid IN (16, 20) GROUP BY oid::regclass
+error SELECT GROUPING(n::oid) FROM (VALUES (20), (23), (20), (NULL)) AS v (n) GROUP BY ROLLUP (n::regtype)
+SELECT n::oid::regtype::text, count(*) FROM (VALUES (20), (23), (20), (NULL)) AS v (n) GROUP BY n::oid
+SELECT n::regtype::text, n::oid::bigint, count(*) FROM (VALUES (20), (23), (20), (NULL)) AS v (n) GROUP BY n
+SELECT n::regtype::regtype::text, n::regtype::oid::bigint, count(n::regtype) FROM (VALUES (20), (23), (20), (NULL)) AS v (n) GROUP BY n::regtype HAVING n::regtype > 20
+SELECT oid::regtype::text, rank() OVER (ORDER BY oid::regtype), rank() OVER w FROM pg_type WHERE oid IN (16, 20) GROUP BY oid::regtype WINDOW w AS (PARTITION BY oid::regtype) ORDER BY oid::regtype
+SELECT unnest(ARRAY[oid::regtype::text]), format_type(oid::regtype, NULL), oid::regtype IN (SELECT 20::oid) FROM pg_type WHERE oid IN (16, 20) GROUP BY oid::regtype
+SELECT n::oid::bigint, n::regtype::text, GROUPING(n::oid, n::regtype), count(*) FROM (VALUES (20), (23), (20), (NULL)) AS v (n) GROUP BY GROUPING SETS (n::oid, n::regtype)
+SELECT oid::bigint, oid::regtype::text FROM pg_type WHERE oid IN (16, 20) GROUP BY ROLLUP (oid, oid::regtype)
 -- An oid has no arithmetic and no sign.
 SELECT pg_typeof(oid)::text, pg_typeof(coalesce(typelem, 0))::text, oid::int + 1, oid || '', text(oid::regtype) FROM pg_type WHERE oid = 20
 error SELECT oid + 1 FROM pg_type WHERE oid = 20

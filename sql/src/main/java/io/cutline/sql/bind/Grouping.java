@@ -79,11 +79,13 @@ final class Grouping {
     private final SetCalls sets;
     private List<Set<Expr>> groupingSets = List.of(Set.of());
 
+    private final boolean hasKeys;
     private final boolean hasSets;
     private final WrittenCalls writtenCalls = new WrittenCalls();
     private boolean bySet;
 
     Grouping(Binder binder, Names names, List<Term> groupBy) {
+        this.hasKeys = !groupBy.isEmpty();
         this.hasSets = groupBy.stream().anyMatch(Term.GroupingSets.class::isInstance);
         this.workspace = binder.workspace();
         this.catalog = binder.catalog();
@@ -110,6 +112,19 @@ final class Grouping {
     Expr asKey(Expr value) {
         boolean constant = !Exprs.anyMatch(value, node -> node instanceof Ref || node instanceof Expr.Param);
         return hasSets && constant ? writtenCalls.disguised(value) : value;
+    }
+
+    /**
+     * The operand of a cast to an object. That cast leaves no trace in an expression, so {@code n::regtype} would be taken for the key
+     * {@code n::oid} or {@code n::regclass}. Each type gets a spelling of the same value that holds no other type's.
+     */
+    Expr castTo(ObjectType object, Expr operand) {
+        if (!hasKeys || Terms.isConstant(operand)) {
+            return operand;
+        }
+        List<Expr> nulls = Collections.nCopies(
+                List.of(ObjectType.values()).indexOf(object), new Expr.Literal(operand.type(), null));
+        return new Expr.Call(Op.COALESCE, operand.type(), Lists.concat(List.of(operand), nulls));
     }
 
     /** Whether a key can be NULL in some groups, so that it matters which key an expression is taken for. */

@@ -317,7 +317,7 @@ final class TermBinder {
         } else if (cast.type().startsWith("_")) {
             return arrays.cast(cast);
         } else if (objectOf(cast).isObject()) {
-            return binder.catalog().cast(new Field("", bind(cast.operand()), objectOf(cast.operand())), cast);
+            return castToObject(cast);
         } else if (cast.type().equals("regproc")) {
             binder.noteOtherText();
             return binder.catalog()
@@ -333,6 +333,15 @@ final class TermBinder {
         return operand.object().isOid() || objectOf(cast).isOid()
                 ? binder.catalog().cast(operand, cast)
                 : typing.cast(conversions.converted(operand), cast.type(), cast.modifiers());
+    }
+
+    private Expr castToObject(Term.Cast cast) {
+        Expr value = bind(cast.operand());
+        ObjectType from = objectOf(cast.operand());
+        if (scope.aggregates() != null && from != objectOf(cast) && value.type().isInteger()) {
+            value = scope.aggregates().castTo(objectOf(cast), value);
+        }
+        return binder.catalog().cast(new Field("", value, from), cast);
     }
 
     private static Expr collated(Expr text) {
