@@ -17,12 +17,22 @@ The second run also gave up after 5 million rows (`repro/k59_second_run_gives_up
 
 **The cost.** A real error that few rows of a large table have now takes longer to come. Six million rows took 2 to 3 s. A timeout names the first run's error.
 
-**Left.** An error after 16 MB of the answer stands (`repro/k59_error_after_a_large_answer.py`). These ways were weighed, and none was built:
+## An error after 16 MB
+
+It stood, since rows had been sent (`repro/k59_error_after_a_large_answer.py`).
+
+**The fix.** A statement whose subqueries can fail late keeps a count and a 64-bit digest of the rows that it has sent. The second run takes over if it begins with those very rows, in any order. The client then has exactly that run's answer.
+
+**The tests.** `SentRowsTest`, and `RowByRowTest.rowsAreHeldBackAndNoneIsSentTwice`, which used to require the error. It now requires every row once, and a real late error.
+
+**The cost.** Such statements hash each row, and a real late error comes only after a second run. Neither was timed. An idle cursor keeps one batch after such an error.
+
+**Left.** If the second run begins with other rows, the error stands. Shards answer in no fixed order (`SentRowsTest.expectedToFail…`), though `repro/k59_error_in_an_unordered_answer.py`, which failed before, passed its one run with 16 shards on one node. These ways were weighed, and none was built:
 
 | option | against it |
 | --- | --- |
 | Hold the whole answer on disk | A cursor would wait for the last row, and an answer larger than the disk would fail |
 | Change to the second plan at 16 MB | Every large export with a sum in a subquery would scan its inner table once for each 65,536 rows |
-| Run again, and skip what was sent | Shards answer in no fixed order, so every export would have to keep its rows |
+| Skip each sent row wherever it comes | Every export would keep a hash of each row, and hold back new rows until it had met them all |
 
 A subquery that reads a recursive query's own rows still has no second run.

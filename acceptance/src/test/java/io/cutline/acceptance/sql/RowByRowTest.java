@@ -126,22 +126,28 @@ class RowByRowTest {
         twins.load(Fixture.tables(twins.postgres(), GuardedSubqueriesTest.TABLES), Layout.ORDINARY);
         BitSet seen = new BitSet();
 
-        fetch(twins, 30_000, seen);
+        fetch(twins, 30_000, "", seen);
         assertThat(seen.cardinality()).isEqualTo(30_002);
 
         seen.clear();
-        assertThatThrownBy(() -> fetch(twins, 200_000, seen)).hasMessageContaining("out of range");
+        fetch(twins, 400_000, "", seen);
+        assertThat(seen.cardinality()).isEqualTo(400_002);
+
+        seen.clear();
+        assertThatThrownBy(() -> fetch(twins, 400_000, " UNION ALL SELECT 5 + 0 / n, s FROM t WHERE n = 0", seen))
+                .hasMessageContaining("division by zero");
         assertThat(seen.cardinality()).isPositive();
     }
 
     /** The failure comes after so many rows. */
-    private static void fetch(Twins twins, int before, BitSet seen) throws SQLException {
+    private static void fetch(Twins twins, int before, String lastArm, BitSet seen) throws SQLException {
         try (Connection connection = twins.connect();
                 Statement statement = connection.createStatement()) {
             connection.setAutoCommit(false);
             statement.setFetchSize(10_000);
             try (ResultSet rows = statement.executeQuery("SELECT 9 + generate_series(1, " + before
-                    + "), repeat('x', 100) UNION ALL SELECT id, s FROM t WHERE id > 0 AND " + TRUE_AT_SECOND_RUN)) {
+                    + "), repeat('x', 100) UNION ALL SELECT id, s FROM t WHERE id > 0 AND " + TRUE_AT_SECOND_RUN
+                    + lastArm)) {
                 while (rows.next()) {
                     if (seen.get(rows.getInt(1))) {
                         throw new AssertionError("a row came twice");

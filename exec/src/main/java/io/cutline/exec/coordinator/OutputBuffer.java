@@ -39,6 +39,11 @@ final class OutputBuffer {
 
     /** The query. None of these may wait. */
     interface Owner {
+        /** If so, a batch that was given back is kept, since the second run takes over only where that ends. */
+        default boolean mayRunAgainAfter(CutlineException failure) {
+            return false;
+        }
+
         long heldBytes();
 
         Duration patience();
@@ -246,7 +251,7 @@ final class OutputBuffer {
     /** The reader gives back the batch that it took last, to take it again later. A failure can then free it. */
     void unread(Batch rows) {
         change(() -> {
-            if (failure == null) {
+            if (failure == null || owner.mayRunAgainAfter(failure)) {
                 unread = rows;
             } else {
                 releaseTaken();
@@ -304,8 +309,10 @@ final class OutputBuffer {
                 failure = cause;
                 batches.clear();
                 spooled.clear();
-                takenBytes = unread == null ? takenBytes : 0;
-                unread = null;
+                if (unread != null && !owner.mayRunAgainAfter(cause)) {
+                    takenBytes = 0;
+                    unread = null;
+                }
                 memory.set(takenBytes);
                 setReaderIdle(false);
             }

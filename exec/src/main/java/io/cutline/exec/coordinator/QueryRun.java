@@ -153,6 +153,11 @@ final class QueryRun implements Execution, OutputBuffer.Owner, IdleHolder {
     }
 
     @Override
+    public boolean mayRunAgainAfter(CutlineException failure) {
+        return query.holdsBack() && failure.code().isAboutValues();
+    }
+
+    @Override
     public Duration patience() {
         return coordinator.idleCursors().patience();
     }

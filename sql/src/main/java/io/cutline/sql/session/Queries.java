@@ -148,6 +148,7 @@ final class Queries implements QueryResult.Owner {
         QueryResult result = new QueryResult(
                 run(query, values, snapshot, watch),
                 newerCut -> startOver(query, values, watch, compiled.columns(), newerCut),
+                compiled.subqueryRisk() == SubqueryRisk.ANY_TIME,
                 clock,
                 compiled.columns(),
                 new Effects(compiled.effects(), host, settings, transaction, watch),

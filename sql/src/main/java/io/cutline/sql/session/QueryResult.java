@@ -72,6 +72,7 @@ final class QueryResult implements Result {
     private final Owner owner;
     private final Rights needed;
     private final ClockCheck clock;
+    private final Optional<SentRows> sent;
     private Run run;
     private final Rerun rerun;
     private boolean keepsCut;
@@ -85,10 +86,14 @@ final class QueryResult implements Result {
     /** If so, the next rows have had their effects. */
     private boolean givenBack;
 
-    /** @param rerun is used only before any row or suspension, and at most once for a newer cut */
+    /**
+     * @param rerun is used only before any row or suspension, and at most once for a newer cut
+     * @param mayFailLate whether a subquery can fail after the first row
+     */
     QueryResult(
             Run run,
             Rerun rerun,
+            boolean mayFailLate,
             ClockCheck clock,
             List<Column> columns,
             UnaryOperator<Batch> effects,
@@ -99,6 +104,7 @@ final class QueryResult implements Result {
         this.effects = effects;
         this.run = run;
         this.rerun = rerun;
+        this.sent = mayFailLate ? Optional.of(new SentRows()) : Optional.empty();
         this.clock = clock;
         this.columns = columns;
         this.watch = watch;
@@ -193,6 +199,8 @@ final class QueryResult implements Result {
         answering = true;
         if (next.isEmpty()) {
             run.answered().accept(stats().cpuNanos());
+        } else if (sent.isPresent() && !givenBack) {
+            sent.get().add(next.get());
         }
         return next;
     }
@@ -221,9 +229,22 @@ final class QueryResult implements Result {
             try {
                 return run.execution().next();
             } catch (CutlineException e) {
-                run = (answering ? Optional.<Run>empty() : runAfter(e)).orElseThrow(() -> reported(e));
+                boolean mayRunAgain = !answering
+                        || (sent.isPresent() && !givenBack && e.code().isAboutValues());
+                run = (mayRunAgain ? runAfter(e) : Optional.<Run>empty()).orElseThrow(() -> reported(e));
                 watch.onCancel(run::cancel);
+                if (answering) {
+                    return Optional.of(rowsAfterThoseSent().orElseThrow(() -> e));
+                }
             }
+        }
+    }
+
+    private Optional<Batch> rowsAfterThoseSent() {
+        try {
+            return sent.orElseThrow().skipIn(run.execution()::next);
+        } catch (CutlineException e) {
+            throw reported(e);
         }
     }
 
