@@ -160,8 +160,29 @@ class OpenSearchConventionsTest {
             assertThat(rest.delete("/" + name + "?ignore_unavailable=true").status())
                     .as(name)
                     .isEqualTo(400);
-            assertThat(rest.get("/" + name).status()).as(name).isEqualTo(400);
+            for (String path : List.of("/%s", "/_cat/shards/%s")) {
+                assertThat(rest.get(path.formatted(name)).status())
+                        .as(path, name)
+                        .isEqualTo(400);
+            }
+            for (String path : List.of(
+                    "/%s/_doc/1", "/%s/_alias/keeper", "/kept-1/_alias/%s", "/_template/%s", "/_index_template/%s")) {
+                assertThat(rest.delete(path.formatted(name)).status())
+                        .as(path, name)
+                        .isEqualTo(400);
+            }
         }
+        assertThat(rest.post("/_bulk", """
+                {"delete": {"_index": "kept-*", "_id": "1"}}
+                {"index": {"_index": "kept-1", "_id": "1"}}
+                {}
+                """).require().findValuesAsText("status"))
+                .containsExactly("400", "201");
+        assertThat(rest.post("/_mget", """
+                {"docs": [{"_index": "kept-*", "_id": "1"}, {"_index": "kept-1", "_id": "1"}]}
+                """).require().findValuesAsText("found")).containsExactly("true");
+        assertThat(rest.get("/_cat/shards/keeper?format=json").require().findValuesAsText("index"))
+                .containsOnly("kept-1");
         assertThat(rest.get("/%3Ckept-1%3E/_count?ignore_unavailable=true").status())
                 .isEqualTo(400);
         for (String path :
@@ -171,6 +192,12 @@ class OpenSearchConventionsTest {
                     .isTrue();
         }
         assertThat(rest.get("/kept-*,-kept-1/_alias").require()).isEmpty();
+    }
+
+    /** Bug 234: 400 is due. */
+    @Test
+    void expectedToFailAGetOfADocumentRefusesAPattern() {
+        assertThat(rest.get("/*/_doc/1").status()).isEqualTo(404);
     }
 
     @Test

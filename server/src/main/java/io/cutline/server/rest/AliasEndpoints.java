@@ -97,7 +97,8 @@ public final class AliasEndpoints {
     private static AliasChange allowed(Request request, Optional<AliasWrites> kind, String index, String alias) {
         request.caller().require(Right.ADMIN, index);
         request.caller().require(Right.ADMIN, alias);
-        return new AliasChange(kind, index, alias);
+        return new AliasChange(
+                kind, IndexNames.requireOne(index), kind.isPresent() ? alias : IndexNames.requireOne(alias));
     }
 
     private Reply one(Request request, Optional<AliasWrites> kind) {

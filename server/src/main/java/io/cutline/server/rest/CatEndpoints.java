@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Collectors;
@@ -104,12 +105,18 @@ public final class CatEndpoints {
     private Reply shards(Request request) {
         Health health = currentHealth();
         String only = request.segment("index");
-        if (only != null && health.state().index(IndexNames.requireOne(only)).isEmpty()) {
+        Set<String> named = only == null
+                ? Set.of()
+                : health.state().named(IndexNames.requireOne(only)).stream()
+                        .map(IndexInfo::name)
+                        .collect(Collectors.toSet());
+        named.forEach(index -> request.caller().requireBehind(only, Right.MONITOR, index));
+        if (only != null && named.isEmpty()) {
             throw ErrorCode.INDEX_NOT_FOUND.error("no such index [", only, "]");
         }
         CatTable table = new CatTable("index", "shard", "prirep", "state", "docs", "node", "learner");
         for (Health.Replica replica : health.replicas()) {
-            if (only == null ? request.caller().may(Right.MONITOR, replica.index()) : only.equals(replica.index())) {
+            if (only == null ? request.caller().may(Right.MONITOR, replica.index()) : named.contains(replica.index())) {
                 Object docs = replica.docs().isPresent() ? replica.docs().getAsLong() : null;
                 table.add(
                         replica.index(),

@@ -13,6 +13,7 @@ import io.cutline.core.wire.WireLevel;
 import io.cutline.cut.named.NamedCuts;
 import io.cutline.net.state.Admin;
 import io.cutline.net.state.Catalog;
+import io.cutline.net.state.ClusterState;
 import io.cutline.net.state.IndexInfo;
 import io.cutline.server.http.Json;
 import io.cutline.server.http.Reply;
@@ -26,6 +27,8 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** Creating, reading and deleting indices and changing their mappings and settings. */
 public final class IndexEndpoints {
@@ -151,26 +154,42 @@ public final class IndexEndpoints {
             RestoreKey.requireFits(request, index);
             additions.put(index.name(), MappingJson.parse(body.deepCopy(), index.mapping()));
         }
-        if (additions.size() > 1) {
-            additions.forEach((index, added) -> new Command.PutMapping(index, added, 0).applyTo(catalog.state()));
-        }
-        boolean anyChanged = false;
-        for (var addition : additions.entrySet()) {
-            try {
-                admin.putMapping(addition.getKey(), addition.getValue()).join();
-            } catch (CompletionException e) {
-                // A 4xx would say that nothing was changed.
-                throw anyChanged
-                        ? ErrorCode.UNAVAILABLE.error(
-                                "only the indices before [",
-                                addition.getKey(),
-                                "] were changed: ",
-                                CutlineException.of(e).getMessage())
-                        : e;
-            }
-            anyChanged = true;
+        List<String> indices = List.copyOf(additions.keySet());
+        Consumer<String> change =
+                index -> admin.putMapping(index, additions.get(index)).join();
+        if (indices.size() == 1) {
+            change.accept(indices.getFirst());
+        } else {
+            ClusterState state = catalog.state();
+            indices.stream()
+                    .filter(index -> state.index(index).isPresent())
+                    .forEach(index -> new Command.PutMapping(index, additions.get(index), 0).applyTo(state));
+            changeInTurn(indices, change, index -> catalog.state().index(index).isEmpty());
         }
         return Reply.acknowledged();
+    }
+
+    /** One that is deleted meanwhile needs no change, as long as another has got it. */
+    static void changeInTurn(List<String> indices, Consumer<String> change, Predicate<String> isDeleted) {
+        boolean anyChanged = false;
+        for (String index : indices) {
+            try {
+                change.accept(index);
+                anyChanged = true;
+            } catch (CompletionException e) {
+                CutlineException failure = CutlineException.of(e);
+                if (failure.code() != ErrorCode.INDEX_NOT_FOUND && !isDeleted.test(index)) {
+                    // A 4xx would say that nothing was changed.
+                    throw anyChanged
+                            ? ErrorCode.UNAVAILABLE.error(
+                                    "only the indices before [", index, "] were changed: ", failure.getMessage())
+                            : e;
+                }
+            }
+        }
+        if (!anyChanged) {
+            throw ErrorCode.UNAVAILABLE.error("the indices ", indices, " were deleted meanwhile");
+        }
     }
 
     private Reply putSettings(Request request) {
@@ -213,7 +232,7 @@ public final class IndexEndpoints {
 
     private Reply acceptDataLoss(Request request) {
         request.requireNoBody();
-        admin.acceptDataLoss(request.segment("index")).join();
+        admin.acceptDataLoss(IndexNames.requireOne(request.segment("index"))).join();
         return Reply.acknowledged();
     }
 }

@@ -15,6 +15,7 @@ import io.cutline.server.http.Json;
 import io.cutline.server.http.Reply;
 import io.cutline.server.http.Request;
 import io.cutline.server.http.Router;
+import io.cutline.server.search.IndexNames;
 import java.nio.charset.StandardCharsets;
 import java.util.Comparator;
 import java.util.List;
@@ -106,7 +107,8 @@ public final class TemplateEndpoints {
     }
 
     private Reply delete(Request request, boolean legacy) {
-        admin.deleteTemplate(request.segment("name"), legacy).join();
+        admin.deleteTemplate(IndexNames.requireOne(request.segment("name")), legacy)
+                .join();
         return Reply.acknowledged();
     }
 

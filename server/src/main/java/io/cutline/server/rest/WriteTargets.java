@@ -14,6 +14,7 @@ import io.cutline.net.state.IndexInfo;
 import io.cutline.net.state.IndexTemplate;
 import io.cutline.server.http.Json;
 import io.cutline.server.http.Request;
+import io.cutline.server.search.IndexNames;
 import io.cutline.shard.Write;
 import io.cutline.shard.document.NewFields;
 import java.time.Duration;
@@ -41,6 +42,7 @@ record WriteTargets(Catalog catalog, Documents documents, Admin admin) {
     /** @param mayCreate is asked only if the index is not there yet, and a template matches it */
     IndexInfo resolve(Request request, String name, Predicate<String> mayCreate) {
         request.caller().require(Right.WRITE, name);
+        IndexNames.requireOne(name);
         IndexInfo index;
         try {
             index = documents.resolveForWrites(name).join();
