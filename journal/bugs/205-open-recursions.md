@@ -16,7 +16,7 @@ A model's independent test found that the last fix looked only through plain fil
 
 **Cost.** A finite recursion of over some 20,000 rows may be run again under a new plan. Such a window copies its rows about twice more. Neither was timed.
 
-**Left.** A join runs the recursion until it has outgrown the other side, so one whose values soon overflow fails first. A correlated subquery is not stopped if the step has a condition that always holds. Nor is a `LEFT JOIN` whose `ON` has a subquery about the recursion's row.
+**Left.** A join runs the recursion until it has outgrown the other side, so one whose values soon overflow fails first. A correlated subquery is not stopped if the step has a condition that always holds (`repro/rare_open_recursions.py`). Nor is a `LEFT JOIN` whose `ON` has a subquery about the recursion's row.
 
 ## A join that spills
 

@@ -52,7 +52,7 @@ class FirstValuesTest {
                 {'update': {'_id': '1'}}
                 {'doc': {'b': 1}}
                 """)).require().findValuesAsText("status"))
-                .startsWith("404", "400");
+                .containsExactly("404", "400", "404");
     }
 
     @Test
@@ -68,6 +68,6 @@ class FirstValuesTest {
                 {'index': {}}
                 {'e': {}}
                 """)).require().findValuesAsText("status"))
-                .startsWith("400");
+                .containsExactly("400", "201", "201", "400");
     }
 }
