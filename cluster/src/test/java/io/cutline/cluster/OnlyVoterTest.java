@@ -121,7 +121,7 @@ class OnlyVoterTest {
             cluster.crash(0);
             cluster.seeds(3);
             cluster.restoreDisk(0, fromItsTimeAlone);
-            cluster.start(0);
+            cluster.start(0).awaitProblem(0, "waits for every seed");
             throughout().until(() -> !cluster.node(0).joined().isDone());
             cluster.start(1, 2).awaitGreen();
             cluster.assertNothingLost("a");

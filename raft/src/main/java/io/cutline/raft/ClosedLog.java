@@ -74,6 +74,23 @@ public final class ClosedLog {
         return reached;
     }
 
+    /** Whether entries that follow a state may be damaged or missing. A torn last entry counts, since a damaged one can look the same. */
+    public boolean mayLackEntriesAfter(Machine.Position state) throws IOException {
+        long next = replayAfter(state, (_, _) -> {}) + 1;
+        for (LogSegment segment : segments()) {
+            if (segment.start() > next || (segment.mayHold(next) && !endsBefore(segment, next))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static boolean endsBefore(LogSegment segment, long index) throws IOException {
+        return segment.end().isEmpty()
+                && !segment.read().damaged()
+                && segment.soundEntries().stream().allMatch(entry -> entry.getIndex() < index);
+    }
+
     /** Makes an empty log that carries on from a state. */
     public void beginAfter(Machine.Position state, List<String> voters) throws IOException {
         folder.begin(state.term());

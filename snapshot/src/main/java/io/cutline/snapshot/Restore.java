@@ -149,6 +149,7 @@ public final class Restore {
             indices.add(index);
         });
         offerViews(plan, definitions.views(), isWhole);
+        noteViewsOfTakenAliases(plan, sources, definitions.views(), isWhole);
         if (request.withGlobalState()) {
             definitions
                     .templates()
@@ -174,6 +175,21 @@ public final class Restore {
                 plan.offer(view.name(), new Command.ChangeViews(List.of(new ViewChange.Put(view, false))));
             }
         }
+    }
+
+    /** They are not offered, since they would read another index than they did. */
+    private void noteViewsOfTakenAliases(
+            Plan plan, Map<String, Source> sources, List<SavedView> saved, boolean isWhole) {
+        ClusterState asSaved = ClusterState.EMPTY.withViews(Maps.uniqueIndex(saved, SavedView::name));
+        for (IndexInfo index : indices) {
+            Map<String, AliasWrites> aliases =
+                    sources.get(index.name()).manifest().aliases();
+            asSaved =
+                    asSaved.withIndex(index.withAliases(Map.copyOf(Maps.filterKeys(aliases, leftAlone::contains)), 0));
+        }
+        SavedViews.over(asSaved, sources.keySet(), isWhole).stream()
+                .filter(view -> !view.equals(plan.state.views().get(view.name())))
+                .forEach(view -> leftAlone.add(view.name()));
     }
 
     /** One that is in use would gain a second index, and so cease to be a table and to take writes. */

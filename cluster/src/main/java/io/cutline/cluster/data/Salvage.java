@@ -71,6 +71,11 @@ public final class Salvage {
     /** Fills an empty folder, durably. Its log is new, and begins above every entry and term that the old one may have had. */
     public void copy(Path folder, Path into, String self) throws IOException {
         Plan plan = plan(folder);
+        if (log(folder).mayLackEntriesAfter(plan.from().position())) {
+            LOG.warn(
+                    "A log of index [{}] is damaged, and keeps its sound entries. The others' writes may be missing",
+                    index.name());
+        }
         Path shards = Files.createDirectories(GroupMachine.shardsIn(into));
         for (int shard : plan.sound()) {
             link(folder, into, shard).dropDamagedArchives();

@@ -68,6 +68,7 @@ public final class Discovery implements AutoCloseable {
     private volatile Optional<Roster> roster;
     private volatile boolean checked;
     private volatile boolean awaitsConfirmation;
+    private volatile boolean awaitsSeeds;
     private volatile Supplier<Optional<String>> leader = Optional::empty;
     private volatile ClusterState lastState = ClusterState.EMPTY;
     private volatile int unlisted;
@@ -288,8 +289,14 @@ public final class Discovery implements AutoCloseable {
         return addressBook.greeters();
     }
 
-    /** Why this node waits for {@link #confirmAlone}, if it does. */
+    /** Why this node waits for its seeds or for {@link #confirmAlone}, if it does. */
     public Optional<String> doubt() {
+        if (awaitsSeeds && !checked) {
+            return Optional.of(
+                    "this node waits for every seed of " + seeds
+                            + ", since its disk may be from before the cluster grew. "
+                            + "Start them, or mend the network. Only if some are gone for good, restart it without those in --seeds");
+        }
         return Optional.of(
                         "this node is its own only seed, on a folder of an earlier version, which may be from before its "
                                 + "cluster grew. If there are other nodes, restart it with them in --seeds. "
@@ -404,6 +411,8 @@ public final class Discovery implements AutoCloseable {
     }
 
     private void check(DiscoveryRound round) {
+        awaitsSeeds = !round.everySeedAnswered()
+                && roster.filter(known -> !hasListenedEnough(known, round)).isPresent();
         Optional<Roster> unopposed =
                 roster.filter(known -> hasListenedEnough(known, round) && !greetings.haveReplaced(known));
         awaitsConfirmation = !hasOtherSeed

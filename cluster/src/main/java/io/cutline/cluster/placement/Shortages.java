@@ -40,7 +40,13 @@ public final class Shortages {
 
     private Optional<String> shortage(GroupInfo group) {
         if (outside(group).findAny().isEmpty()) {
-            return Optional.empty();
+            return group.planned().stream()
+                    .filter(node -> state.nodes().containsKey(node)
+                            && state.nodes().get(node).draining())
+                    .sorted()
+                    .findFirst()
+                    .map(node -> "no node is left to take over from " + node
+                            + ", which is draining. Start or add a node, or lower number_of_replicas");
         }
         if (outside(group).noneMatch(node -> rooms.fits(group, node))) {
             return Optional.of("it fits on no node's disk. Free space, or add a node");

@@ -97,6 +97,14 @@ class DiagnosisTest {
         assertThat(problems()).contains("index [orders] waits for room", "another group");
     }
 
+    @Test
+    void aDrainThatLeavesTooFewNodesIsNamed() {
+        nodes.put("n3", nodes.get("n3").asDown());
+        assertThat(problems()).doesNotContain("draining");
+        nodes.put("n0", nodes.get("n0").withDraining(true));
+        assertThat(problems()).contains("index [orders] waits for room", "n0, which is draining", "number_of_replicas");
+    }
+
     private void list(String node, int mostGroups) {
         nodes.put(node, new NodeInfo(node, "", "", "", "", true, false, new NodeTraits(1, true, true, mostGroups)));
     }
