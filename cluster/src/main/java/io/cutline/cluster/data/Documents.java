@@ -211,13 +211,8 @@ public final class Documents {
         long bytes = chunk.stream()
                 .mapToLong(routed -> WriteEntry.sizeOf(routed.write()))
                 .sum();
-        IndexInfo index = bulk.index();
         WriteWindow.Sent sent = bulk.visit().send(group.id(), bytes);
-        return calls.computeIfAbsent(
-                        new Destination(group.id(), index.epoch(), group.shardCount()),
-                        _ -> new Batcher<>(
-                                context.scheduler(), MOST_WAIT_FOR_CALL, chunks -> SharedWrite.send(context, chunks)))
-                .add(new Chunk(index, group, chunk, bulk.asker()), bytes)
+        return call(new Chunk(bulk.index(), group, chunk, bulk.asker()), bytes)
                 .handle((written, failure) -> {
                     sent.ended(failure == null);
                     if (failure == null) {
@@ -228,6 +223,21 @@ public final class Documents {
                     return unsent;
                 })
                 .thenCompose(rest -> sendRest(bulk, group, rest));
+    }
+
+    /** A wide document shares no call with other bulks, since a leader makes a call wait for room, or refuses it, as a whole. */
+    private CompletableFuture<List<WriteResult>> call(Chunk chunk, long bytes) {
+        if (chunk.writes().stream().map(Routed::write).anyMatch(WriteEntry::isWide)) {
+            return CompletableFuture.completedFuture(List.of(chunk))
+                    .thenCompose(alone -> SharedWrite.send(context, alone))
+                    .thenApply(List::getFirst);
+        }
+        GroupInfo group = chunk.group();
+        return calls.computeIfAbsent(
+                        new Destination(group.id(), chunk.index().epoch(), group.shardCount()),
+                        _ -> new Batcher<>(
+                                context.scheduler(), MOST_WAIT_FOR_CALL, chunks -> SharedWrite.send(context, chunks)))
+                .add(chunk, bytes);
     }
 
     private CompletableFuture<List<WriteResult>> apply(IndexInfo index, GroupInfo group, List<Routed> byShard) {

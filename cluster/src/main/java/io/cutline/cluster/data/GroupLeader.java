@@ -24,6 +24,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
@@ -37,11 +38,23 @@ import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** Answers writes and real-time reads while a replica leads its group. Every answer passes through the timeline's hold. */
 final class GroupLeader {
     /** An entry costs three syncs and a dozen threads a wake-up, whatever its size, so under load they are this far apart. */
     private static final Duration MOST_WAIT_FOR_ENTRY = Duration.ofMillis(25);
+
+    /** Other writes pass one that waits for room. After this long its client may have hung up and sent one of them. */
+    private static final Duration MOST_UNASKED_WAIT = Duration.ofSeconds(1);
+
+    /** No write is logged behind one that came so much later, whatever it has waited for. */
+    private static final Duration MOST_OVERTAKING = Duration.ofSeconds(2);
+
+    /** With {@link #KEPT_NANOS_PER_BYTE}, the time to send a write again. Other wide documents wait meanwhile. */
+    private static final Duration KEEP_ROOM_FOR = Duration.ofSeconds(1);
+
+    private static final long KEPT_NANOS_PER_BYTE = 250;
 
     private final LeaderLog raft;
     private final GroupMachine machine;
@@ -56,6 +69,9 @@ final class GroupLeader {
     /** Requests of {@code submittedTerm} that were taken and are not answered yet. One whose fate is unknown stays. */
     private final Map<UUID, CompletableFuture<Reply>> submitted = new ConcurrentHashMap<>();
 
+    /** The room of requests that were sent back when they had got it, so that they need not wait again. */
+    private final Map<UUID, WriteGate.Verdict.Admitted> keptRooms = new ConcurrentHashMap<>();
+
     private final AtomicReference<Mapping> proposedMapping = new AtomicReference<>(Mapping.EMPTY);
 
     private long submittedTerm;
@@ -66,9 +82,17 @@ final class GroupLeader {
     /** Held from the look at the clock until the entry has its place, or a pause between them would let a later write pass. */
     private final Object appending = new Object();
 
+    /** The latest arrival of any request that has its place. Guarded by {@code appending}. */
+    private LeaderTime newestLogged = LeaderTime.UNHEARD;
+
     private final UndecidedWrites undecided = new UndecidedWrites();
 
-    private record Taken(Operation.Apply apply, Optional<LeaderTime> expires) {
+    private record Taken(Operation.Apply apply, LeaderTime came, Optional<LeaderTime> expires) {
+        /** Never for a request without an expiry: its sender may not look for its client before it sends it again. */
+        boolean isOlderThan(Duration age, LeaderTime at) {
+            return expires.isPresent() && new LeaderTime(came.leadership(), came.nanos() + age.toNanos()).isBefore(at);
+        }
+
         boolean isLiveAt(LeaderTime now) {
             return expires.map(now::isBefore).orElse(true);
         }
@@ -267,16 +291,21 @@ final class GroupLeader {
             when request.stale()
                     .filter(time -> time.isBefore(now(request.term())))
                     .isPresent() -> CompletableFuture.completedFuture(new Reply.NotLeader());
-            case Recall.NotApplied _ -> submit(new Taken(apply, request.expires()));
+            case Recall.NotApplied _ -> submit(new Taken(apply, now(request.term()), request.expires()));
         };
     }
 
     private CompletableFuture<Reply> submit(Taken taken) {
         Operation.Apply apply = taken.apply();
         Batcher<Taken, Reply> ofItsTerm = entries;
-        CompletableFuture<Reply> reply = gate.admit(apply, machine).thenCompose(verdict -> switch (verdict) {
+        WriteGate.Verdict kept = keptRooms.remove(apply.id());
+        CompletableFuture<WriteGate.Verdict> admission =
+                kept == null ? gate.admit(apply, machine) : CompletableFuture.completedFuture(kept);
+        CompletableFuture<Reply> reply = admission.thenCompose(verdict -> switch (verdict) {
             case WriteGate.Verdict.Refused(ErrorCode code, String reason) ->
                 CompletableFuture.completedFuture(new Reply.Refused(code, reason));
+            case WriteGate.Verdict.Admitted room
+            when taken.isOlderThan(MOST_UNASKED_WAIT, now(taken.came().leadership())) -> sendBack(apply, room);
             case WriteGate.Verdict.Admitted(Runnable leave) ->
                 ofItsTerm.add(taken, apply.bytes()).whenComplete((_, _) -> leave.run());
         });
@@ -291,6 +320,18 @@ final class GroupLeader {
                     }
                 })
                 .copy();
+    }
+
+    /** Its sender looks for its client, and sends it again if that still waits. */
+    private CompletableFuture<Reply> sendBack(Operation.Apply apply, WriteGate.Verdict.Admitted room) {
+        UUID id = apply.id();
+        keptRooms.put(id, room);
+        scheduler.schedule(KEEP_ROOM_FOR.plusNanos(apply.bytes() * KEPT_NANOS_PER_BYTE), () -> {
+            if (keptRooms.remove(id, room)) {
+                room.leave().run();
+            }
+        });
+        return CompletableFuture.completedFuture(new Reply.NotLeader());
     }
 
     /**
@@ -315,17 +356,28 @@ final class GroupLeader {
                         scheduler);
     }
 
-    /** Leaves out the requests that have expired, since their senders may have told their clients that they failed. */
+    /**
+     * Leaves out the requests that have expired, since their senders may have told their clients that they failed, and those that were
+     * overtaken, since they might undo what their clients sent after hanging up.
+     */
     private CompletableFuture<List<Reply>> appendLive(long term, Supplier<TermClock> clock, List<Taken> taken) {
-        LeaderTime now;
+        BitSet places = new BitSet();
         CompletableFuture<List<Reply>> logged;
         synchronized (appending) {
-            now = now(term);
-            List<Operation.Apply> live = taken.stream()
-                    .filter(each -> each.isLiveAt(now))
-                    .map(Taken::apply)
-                    .toList();
-            taken.stream().filter(each -> !each.isLiveAt(now)).forEach(each -> each.ifItExpires(undecided::remove));
+            LeaderTime now = now(term);
+            List<Operation.Apply> live = new ArrayList<>();
+            for (int place = 0; place < taken.size(); place++) {
+                Taken each = taken.get(place);
+                if (each.isLiveAt(now) && !each.isOlderThan(MOST_OVERTAKING, newestLogged)) {
+                    places.set(place);
+                    live.add(each.apply());
+                    if (newestLogged.leadership() < term || newestLogged.isBefore(each.came())) {
+                        newestLogged = each.came();
+                    }
+                } else {
+                    each.ifItExpires(undecided::remove);
+                }
+            }
             logged = live.isEmpty()
                     ? CompletableFuture.completedFuture(List.of())
                     : append(term, clock.get().millisAt(awakeClock.nanoTime()), live);
@@ -334,9 +386,9 @@ final class GroupLeader {
                 taken.forEach(each -> each.ifItExpires((id, end) -> undecided.decide(id, end, now(term)))));
         return decided.thenApply(ofLive -> {
             Iterator<Reply> next = ofLive.iterator();
-            List<Reply> replies = new ArrayList<>();
-            taken.forEach(each -> replies.add(each.isLiveAt(now) ? next.next() : new Reply.NotLeader()));
-            return replies;
+            return IntStream.range(0, taken.size())
+                    .mapToObj(place -> places.get(place) ? next.next() : new Reply.NotLeader())
+                    .toList();
         });
     }
 

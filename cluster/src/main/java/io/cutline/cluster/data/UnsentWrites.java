@@ -27,7 +27,7 @@ import java.util.function.Supplier;
  * write for now and still apply the next, so a write does not share a chunk with one that it could pass in that way.
  */
 final class UnsentWrites {
-    /** Keeps a huge bulk from holding up other writes to its groups. A larger document has an entry to itself. */
+    /** Keeps a huge bulk from holding up other writes to its groups. A larger document ends its chunk. */
     private static final int MAX_CHUNK_BYTES = 1 << 20;
 
     /** So many chunks end at a write that must wait. After that other documents go ahead of it, since each chunk is a round trip. */

@@ -52,9 +52,8 @@ record WriteEntry(
         Map<Integer, Long> bytes = new TreeMap<>();
         for (ShardWrites own : shards) {
             for (Write write : own.writes()) {
-                long size = sizeOf(write);
-                if (size > Shard.WIDE_SOURCE_BYTES) {
-                    bytes.merge(own.shard(), size, Long::sum);
+                if (isWide(write)) {
+                    bytes.merge(own.shard(), (long) sizeOf(write), Long::sum);
                 }
             }
         }
@@ -65,6 +64,10 @@ record WriteEntry(
                 Collections.max(bytes.entrySet(), Map.Entry.comparingByValue()).getKey();
         return Optional.of(new Wide(
                 widest, bytes.values().stream().mapToLong(Long::longValue).sum()));
+    }
+
+    static boolean isWide(Write write) {
+        return sizeOf(write) > Shard.WIDE_SOURCE_BYTES;
     }
 
     /** Roughly what a write adds to an entry. */

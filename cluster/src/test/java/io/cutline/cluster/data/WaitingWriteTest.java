@@ -1,0 +1,204 @@
+package io.cutline.cluster.data;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutline.cluster.data.GroupCalls.Operation;
+import io.cutline.cluster.data.GroupCalls.Reply;
+import io.cutline.cluster.data.GroupCalls.Request;
+import io.cutline.core.data.Mapping;
+import io.cutline.core.memory.ChildPool;
+import io.cutline.core.memory.MemoryPool;
+import io.cutline.core.memory.MemoryUse;
+import io.cutline.core.rpc.Scheduler;
+import io.cutline.core.rpc.ThreadScheduler;
+import io.cutline.net.state.GroupInfo;
+import io.cutline.net.state.LeaderTime;
+import io.cutline.net.state.OtherClocks;
+import io.cutline.raft.LeaderLog;
+import io.cutline.raft.RaftReplica;
+import io.cutline.raft.recovery.Machine;
+import io.cutline.shard.Write;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A write that others have passed at its leader goes back to its sender, which alone can tell whether its client still waits. */
+class WaitingWriteTest {
+    private static final GroupInfo GROUP = new GroupInfo(new UUID(0, 1), 0, 1, List.of("n0"), List.of("n0"));
+    private static final int WIDE_BYTES = 2 << 20;
+
+    private final ThreadScheduler holds = new ThreadScheduler("holds");
+    private final HandClock clock = new HandClock();
+    private final ListShard shard = new ListShard();
+    private final ChildPool underWay = MemoryPool.alone(MemoryUse.WRITES, 16 << 20);
+    private final CompletableFuture<Void> room = new CompletableFuture<>();
+    private final AtomicInteger roomsTaken = new AtomicInteger();
+    private final AtomicInteger roomsClosed = new AtomicInteger();
+    private volatile CompletableFuture<Boolean> quorum = CompletableFuture.completedFuture(true);
+    private GroupMachine machine;
+    private GroupLeader leader;
+
+    @BeforeEach
+    void open(@TempDir Path folder) throws IOException {
+        shard.reserveRoom = () -> {
+            room.join();
+            roomsTaken.incrementAndGet();
+            return Optional.of(roomsClosed::incrementAndGet);
+        };
+        Timeline timeline = new Timeline(holds);
+        machine = new GroupMachine(
+                folder, GROUP, (_, _) -> shard, timeline, GroupMemory.in(MemoryPool.withLimits(Map.of())));
+        WriteGate gate = new WriteGate(folder, underWay);
+        leader = new GroupLeader(new Log(), machine, timeline, gate, clock, InstantSource.system(), OtherClocks.NONE);
+    }
+
+    @AfterEach
+    void close() {
+        machine.close();
+        holds.close();
+    }
+
+    @Test
+    void aWideWriteThatWaitedForRoomIsNotLoggedUnlessItComesAgain() {
+        waitForRoomWhileAnotherPasses(request("abandoned", WIDE_BYTES));
+        clock.advance(Duration.ofSeconds(2));
+
+        assertThat(shard.ids()).containsExactly("later");
+        assertThat(roomsClosed).hasValue(1);
+        assertThat(underWay.usedBytes()).isZero();
+    }
+
+    @Test
+    void aWideWriteThatComesAgainHasTheRoomThatItWaitedFor() {
+        Request wide = request("awaited", WIDE_BYTES);
+        waitForRoomWhileAnotherPasses(wide);
+        assertThat(roomsClosed).hasValue(0);
+        assertThat(leader.answer(wide).join()).isInstanceOf(Reply.Done.class);
+        clock.advance(Duration.ofSeconds(2));
+
+        assertThat(shard.ids()).containsExactly("later", "awaited");
+        assertThat(roomsTaken).hasValue(1);
+        assertThat(roomsClosed).hasValue(1);
+        assertThat(underWay.usedBytes()).isZero();
+    }
+
+    @Test
+    void aWideWriteThatSoonFindsRoomIsSentOnce() {
+        CompletableFuture<Reply> reply = leader.answer(request("wide", WIDE_BYTES));
+        clock.advance(Duration.ofMillis(500));
+        room.complete(null);
+
+        assertThat(reply.join()).isInstanceOf(Reply.Done.class);
+    }
+
+    @Test
+    void aWriteThatWaitedForAQuorumIsSentBackOnlyIfItWasOvertaken() {
+        CompletableFuture<Boolean> slow = new CompletableFuture<>();
+        quorum = slow;
+        CompletableFuture<Reply> inOrder = leader.answer(request("in order", 10));
+        clock.advance(Duration.ofSeconds(1));
+        CompletableFuture<Boolean> slower = new CompletableFuture<>();
+        quorum = slower;
+        Request passed = request("overtaken", 10);
+        CompletableFuture<Reply> overtaken = leader.answer(passed);
+        clock.advance(Duration.ofSeconds(3));
+        slow.complete(true);
+        assertThat(inOrder.join()).isInstanceOf(Reply.Done.class);
+        quorum = slow;
+        assertThat(leader.answer(request("later", 10)).join()).isInstanceOf(Reply.Done.class);
+        slower.complete(true);
+
+        assertThat(overtaken.join()).isInstanceOf(Reply.NotLeader.class);
+        assertThat(shard.ids()).containsExactly("in order", "later");
+        assertThat(leader.answer(passed).join()).isInstanceOf(Reply.Done.class);
+    }
+
+    private void waitForRoomWhileAnotherPasses(Request wide) {
+        CompletableFuture<Reply> reply = leader.answer(wide);
+        clock.advance(Duration.ofMillis(1500));
+        assertThat(leader.answer(request("later", 10)).join()).isInstanceOf(Reply.Done.class);
+        room.complete(null);
+        assertThat(reply.join()).isInstanceOf(Reply.NotLeader.class);
+    }
+
+    /** It is neither stale nor expired within any test. */
+    private static Request request(String id, int bytes) {
+        List<Write> writes = List.of(new Write.Create(id, new byte[bytes]));
+        Operation apply =
+                new Operation.Apply(UUID.randomUUID(), Mapping.EMPTY, List.of(new WriteEntry.ShardWrites(0, writes)));
+        Optional<LeaderTime> end =
+                Optional.of(new LeaderTime(1, Duration.ofSeconds(19).toNanos()));
+        return new Request(GROUP.id(), 1, -1, apply, end, end);
+    }
+
+    /** The gate has threads of its own, which a simulation does not allow. */
+    private static final class HandClock implements Scheduler {
+        private record Due(long nanos, Runnable task) {}
+
+        private final AtomicLong nanos = new AtomicLong();
+        private final List<Due> timers = new CopyOnWriteArrayList<>();
+
+        void advance(Duration time) {
+            long now = nanos.addAndGet(time.toNanos());
+            for (Due due : List.copyOf(timers)) {
+                if (due.nanos() <= now && timers.remove(due)) {
+                    due.task().run();
+                }
+            }
+        }
+
+        @Override
+        public long nanoTime() {
+            return nanos.get();
+        }
+
+        @Override
+        public Timer schedule(Duration delay, Runnable task) {
+            Due due = new Due(nanos.get() + delay.toNanos(), task);
+            timers.add(due);
+            return () -> timers.remove(due);
+        }
+
+        @Override
+        public void execute(Runnable task) {
+            task.run();
+        }
+    }
+
+    private final class Log implements LeaderLog {
+        private long index;
+
+        @Override
+        public RaftReplica.Status status() {
+            return new RaftReplica.Status(RaftReplica.Role.LEADER, 1, Optional.empty(), GROUP.members(), -1, -1);
+        }
+
+        @Override
+        public CompletableFuture<Object> submit(long term, byte[] entry) {
+            try {
+                return CompletableFuture.completedFuture(machine.apply(new Machine.Position(term, index++), entry));
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+
+        @Override
+        public CompletableFuture<Boolean> confirmLeadership(long term) {
+            return quorum;
+        }
+    }
+}
