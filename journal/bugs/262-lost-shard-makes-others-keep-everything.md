@@ -8,7 +8,7 @@ Found by a model's independent test of the cluster.
 
 **The fix.** Only each index's newest numbers are exempt. Older ones are kept like those of a held cut, while there is room.
 
-**The test.** `CutRetentionTest.theLastCutOfAnotherIndex…`.
+**The test.** `CutRetentionTest.theLastCutOfAnIndex…`.
 
 **The cost.** Once that room is used up, a join of the lost index with the busy one fails, whatever its `max_staleness`.
 

@@ -37,6 +37,8 @@ final class CutRetention {
     /** Among small nodes, so that no failover or short export has them all call their neighbours. */
     private static final Duration LEASE_SPARINGLY_FROM_AGE = Duration.ofSeconds(10);
 
+    private static final Duration KEPT_WITHOUT_ROOM_UNTIL_AGE = Duration.ofSeconds(10);
+
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(20);
 
     /** What is passed on replaces what was before, so a renewal that is merely late must not drop out of it. */
@@ -90,9 +92,11 @@ final class CutRetention {
                 .sorted(Comparator.comparingLong(dated -> dated.cut().id()))
                 .toList();
         hold(firstNumbers(held.stream()), idsOf(held));
-        // The last cut of an index that has lost a shard stays on offer, and has old numbers for all the others.
+        // The last cut of an index that has lost a shard stays on offer, while all other shards go on.
         history.need(firstNumbers(onOffer.stream()));
-        history.step(firstNumbers(onOffer.reversed().stream()), outOfTouch(onOffer));
+        Stream<DatedCut> young =
+                onOffer.reversed().stream().filter(dated -> !isOlder(dated, KEPT_WITHOUT_ROOM_UNTIL_AGE));
+        history.step(firstNumbers(young), outOfTouch(onOffer));
         long passOnNanos = PASS_ON_FOR_NANOS + (isSparing() ? REPEAT_AFTER_NANOS : 0);
         heard.values().removeIf(old -> scheduler.nanoTime() - old.atNanos() > passOnNanos);
         Map<Integer, Map<UUID, Cut.Numbers>> byHops = new TreeMap<>(Comparator.reverseOrder());

@@ -194,10 +194,11 @@ class CutRetentionTest {
         }
     }
 
-    @Test
-    void theLastCutOfAnotherIndexIsKeptOnlyWhileThereIsRoom() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void theLastCutOfAnIndexIsKeptOnlyWhileThereIsRoom(boolean ofAnother) {
         lease.close();
-        world.declining.add(world.groups.getFirst().id());
+        world.declining.add((ofAnother ? world.groups.getFirst() : group).id());
         world.sim.run(Duration.ofSeconds(2));
         held = newest();
         assertKeptFor(120);
