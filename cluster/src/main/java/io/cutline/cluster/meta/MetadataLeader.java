@@ -6,6 +6,7 @@ import io.cutline.cluster.placement.Rooms;
 import io.cutline.cluster.placement.StalledIndices;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.rpc.OrderedSteps;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.wire.WireLevel;
@@ -55,6 +56,7 @@ final class MetadataLeader {
     private final MetadataReplica replica;
     private final long term;
     private final Scheduler scheduler;
+    private final OrderedSteps logging;
     private final Duration rebuildAfter;
     private final Absences absences;
     private final RandomGenerator random;
@@ -98,6 +100,7 @@ final class MetadataLeader {
         this.replica = replica;
         this.term = term;
         this.scheduler = scheduler;
+        logging = new OrderedSteps(scheduler);
         this.rebuildAfter = rebuildAfter;
         this.absences = absences;
         this.random = random;
@@ -244,14 +247,10 @@ final class MetadataLeader {
     }
 
     CompletableFuture<MetadataMachine.Outcome> submit(MetadataMachine.Request request) {
-        return otherClocks
-                .vouchForLeader(scheduler.nanoTime(), sharedCheck())
-                .thenComposeAsync(
-                        vouched -> {
-                            requireConfirmed(vouched && stillLeads() && isReady());
-                            return logIfLive(request);
-                        },
-                        scheduler);
+        return logging.after(otherClocks.vouchForLeader(scheduler.nanoTime(), sharedCheck()), vouched -> {
+            requireConfirmed(vouched && stillLeads() && isReady());
+            return logIfLive(request);
+        });
     }
 
     /** One thread looks at the clock and queues the entry, so no pause between the two lets a later request pass. */

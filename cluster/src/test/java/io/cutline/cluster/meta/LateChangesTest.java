@@ -49,6 +49,7 @@ class LateChangesTest {
     /** They tell of a stop only when they are asked. */
     private static final class PeersOfTheLeader implements OtherClocks {
         long stoppedNanos;
+        CompletableFuture<Boolean> answer = CompletableFuture.completedFuture(true);
         private long toldNanos;
 
         @Override
@@ -64,7 +65,7 @@ class LateChangesTest {
         @Override
         public CompletableFuture<Boolean> vouchFor(long nanos, Duration patience) {
             toldNanos = stoppedNanos;
-            return CompletableFuture.completedFuture(true);
+            return answer;
         }
     }
 
@@ -194,6 +195,22 @@ class LateChangesTest {
         leader.resume();
         sim.run(Duration.ofMinutes(1));
 
+        assertThat(replica.state().nodes().get("n1").draining()).isFalse();
+    }
+
+    @Test
+    void noChangePassesOneThatWaitsForAClock() {
+        CompletableFuture<Boolean> slow = new CompletableFuture<>();
+        peers.answer = slow;
+        var _ = clients.get("n2").submit(new Command.Drain("n1", true));
+        sim.run(Duration.ofMillis(300));
+        peers.answer = CompletableFuture.completedFuture(true);
+        CompletableFuture<Long> later = clients.get("n0").submit(new Command.Drain("n1", false));
+        sim.run(Duration.ofMillis(300));
+        slow.complete(true);
+        sim.run(Duration.ofMinutes(1));
+
+        assertThat(later).isCompleted();
         assertThat(replica.state().nodes().get("n1").draining()).isFalse();
     }
 
