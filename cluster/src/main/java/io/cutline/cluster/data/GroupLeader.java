@@ -10,6 +10,7 @@ import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.rpc.AwakeClock;
+import io.cutline.core.rpc.OrderedSteps;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.wire.Codec;
 import io.cutline.net.state.LeaderTime;
@@ -24,7 +25,6 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
@@ -38,7 +38,6 @@ import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 
 /** Answers writes and real-time reads while a replica leads its group. Every answer passes through the timeline's hold. */
 final class GroupLeader {
@@ -47,9 +46,6 @@ final class GroupLeader {
 
     /** Other writes pass one that waits for room. After this long its client may have hung up and sent one of them. */
     private static final Duration MOST_UNASKED_WAIT = Duration.ofSeconds(1);
-
-    /** No write is logged behind one that came so much later, whatever it has waited for. */
-    private static final Duration MOST_OVERTAKING = Duration.ofSeconds(2);
 
     /** With {@link #KEPT_NANOS_PER_BYTE}, the time to send a write again. Other wide documents wait meanwhile. */
     private static final Duration KEEP_ROOM_FOR = Duration.ofSeconds(1);
@@ -81,9 +77,6 @@ final class GroupLeader {
 
     /** Held from the look at the clock until the entry has its place, or a pause between them would let a later write pass. */
     private final Object appending = new Object();
-
-    /** The latest arrival of any request that has its place. Guarded by {@code appending}. */
-    private LeaderTime newestLogged = LeaderTime.UNHEARD;
 
     private final UndecidedWrites undecided = new UndecidedWrites();
 
@@ -124,11 +117,12 @@ final class GroupLeader {
     private Batcher<Taken, Reply> entriesOf(long term) {
         Supplier<TermClock> clock =
                 Suppliers.memoize(() -> TermClock.after(machine.lineage(), wallClock.millis(), awakeClock.nanoTime()));
+        OrderedSteps logging = new OrderedSteps(scheduler);
         return new Batcher<>(
                 scheduler,
                 MOST_WAIT_FOR_ENTRY,
                 () -> timeline.timings().entrySpacing(),
-                taken -> appendOnceVouched(term, clock, taken));
+                taken -> appendOnceVouched(term, clock, logging, taken));
     }
 
     private LeaderTime now(long term) {
@@ -338,46 +332,33 @@ final class GroupLeader {
      * The clock may have stood still while senders gave up, so peers must have answered since these requests came. A stop after that
      * lets nothing pass them: whatever comes later waits for answers of its own.
      */
-    private CompletableFuture<List<Reply>> appendOnceVouched(long term, Supplier<TermClock> clock, List<Taken> taken) {
+    private CompletableFuture<List<Reply>> appendOnceVouched(
+            long term, Supplier<TermClock> clock, OrderedSteps logging, List<Taken> taken) {
         LeaderTime before = now(term);
         // Before the peers are asked, or a stop after that would let a read pass.
         taken.stream().filter(each -> each.isLiveAt(before)).forEach(each -> each.ifItExpires(undecided::add));
-        return otherClocks
-                .vouchForLeader(scheduler.nanoTime(), raft.confirmLeadership(term))
-                .thenComposeAsync(
-                        vouched -> {
-                            if (vouched) {
-                                return appendLive(term, clock, taken);
-                            }
-                            taken.forEach(each -> each.ifItExpires(undecided::remove));
-                            return CompletableFuture.completedFuture(
-                                    Collections.<Reply>nCopies(taken.size(), new Reply.NotLeader()));
-                        },
-                        scheduler);
+        return logging.after(
+                otherClocks.vouchForLeader(scheduler.nanoTime(), raft.confirmLeadership(term)), vouched -> {
+                    if (vouched) {
+                        return appendLive(term, clock, taken);
+                    }
+                    taken.forEach(each -> each.ifItExpires(undecided::remove));
+                    return CompletableFuture.completedFuture(
+                            Collections.<Reply>nCopies(taken.size(), new Reply.NotLeader()));
+                });
     }
 
-    /**
-     * Leaves out the requests that have expired, since their senders may have told their clients that they failed, and those that were
-     * overtaken, since they might undo what their clients sent after hanging up.
-     */
+    /** Leaves out the requests that have expired, since their senders may have told their clients that they failed. */
     private CompletableFuture<List<Reply>> appendLive(long term, Supplier<TermClock> clock, List<Taken> taken) {
-        BitSet places = new BitSet();
+        LeaderTime now;
         CompletableFuture<List<Reply>> logged;
         synchronized (appending) {
-            LeaderTime now = now(term);
-            List<Operation.Apply> live = new ArrayList<>();
-            for (int place = 0; place < taken.size(); place++) {
-                Taken each = taken.get(place);
-                if (each.isLiveAt(now) && !each.isOlderThan(MOST_OVERTAKING, newestLogged)) {
-                    places.set(place);
-                    live.add(each.apply());
-                    if (newestLogged.leadership() < term || newestLogged.isBefore(each.came())) {
-                        newestLogged = each.came();
-                    }
-                } else {
-                    each.ifItExpires(undecided::remove);
-                }
-            }
+            now = now(term);
+            List<Operation.Apply> live = taken.stream()
+                    .filter(each -> each.isLiveAt(now))
+                    .map(Taken::apply)
+                    .toList();
+            taken.stream().filter(each -> !each.isLiveAt(now)).forEach(each -> each.ifItExpires(undecided::remove));
             logged = live.isEmpty()
                     ? CompletableFuture.completedFuture(List.of())
                     : append(term, clock.get().millisAt(awakeClock.nanoTime()), live);
@@ -386,9 +367,9 @@ final class GroupLeader {
                 taken.forEach(each -> each.ifItExpires((id, end) -> undecided.decide(id, end, now(term)))));
         return decided.thenApply(ofLive -> {
             Iterator<Reply> next = ofLive.iterator();
-            return IntStream.range(0, taken.size())
-                    .mapToObj(place -> places.get(place) ? next.next() : new Reply.NotLeader())
-                    .toList();
+            List<Reply> replies = new ArrayList<>();
+            taken.forEach(each -> replies.add(each.isLiveAt(now) ? next.next() : new Reply.NotLeader()));
+            return replies;
         });
     }
 

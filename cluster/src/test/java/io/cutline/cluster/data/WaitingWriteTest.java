@@ -106,25 +106,18 @@ class WaitingWriteTest {
     }
 
     @Test
-    void aWriteThatWaitedForAQuorumIsSentBackOnlyIfItWasOvertaken() {
+    void noWritePassesOneThatWaitsForAQuorum() {
         CompletableFuture<Boolean> slow = new CompletableFuture<>();
         quorum = slow;
-        CompletableFuture<Reply> inOrder = leader.answer(request("in order", 10));
-        clock.advance(Duration.ofSeconds(1));
-        CompletableFuture<Boolean> slower = new CompletableFuture<>();
-        quorum = slower;
-        Request passed = request("overtaken", 10);
-        CompletableFuture<Reply> overtaken = leader.answer(passed);
-        clock.advance(Duration.ofSeconds(3));
+        var _ = leader.answer(request("earlier", 10));
+        clock.advance(Duration.ofMillis(500));
+        quorum = CompletableFuture.completedFuture(true);
+        CompletableFuture<Reply> later = leader.answer(request("later", 10));
+        clock.advance(Duration.ofMillis(500));
         slow.complete(true);
-        assertThat(inOrder.join()).isInstanceOf(Reply.Done.class);
-        quorum = slow;
-        assertThat(leader.answer(request("later", 10)).join()).isInstanceOf(Reply.Done.class);
-        slower.complete(true);
 
-        assertThat(overtaken.join()).isInstanceOf(Reply.NotLeader.class);
-        assertThat(shard.ids()).containsExactly("in order", "later");
-        assertThat(leader.answer(passed).join()).isInstanceOf(Reply.Done.class);
+        assertThat(later.join()).isInstanceOf(Reply.Done.class);
+        assertThat(shard.ids()).containsExactly("earlier", "later");
     }
 
     private void waitForRoomWhileAnotherPasses(Request wide) {
