@@ -127,6 +127,7 @@ public final class Making {
             if (!index.open()) {
                 throw index.notOpen();
             }
+            index.requireWhole();
         }
         return chosen;
     }

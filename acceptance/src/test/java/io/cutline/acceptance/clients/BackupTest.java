@@ -379,6 +379,20 @@ class BackupTest {
         assertThat(restore.exitCode()).isNotZero();
     }
 
+    @Test
+    void anEmptyNumberKeepsItsMeaningAcrossWireLevels() throws IOException, GeneralSecurityException {
+        rest.put("/emptied", "{\"mappings\": {\"properties\": {\"n\": {\"type\": \"long\", \"null_value\": -1}}}}")
+                .require();
+        rest.put("/emptied/_doc/1", "{\"n\": \"\"}").require();
+        assertThat(run(cluster, "backup", "emptied").exitCode()).isZero();
+        forgeManifest("\"wireLevel\" : \\d+", "\"wireLevel\" : 99");
+        assertThat(run(fresh, "restore").output()).contains("Run finish-upgrade first");
+        // An earlier build gives the same mapping, and means NULL by it.
+        forgeManifest("\"wireLevel\" : \\d+", "\"wireLevel\" : 7");
+        assertThat(run(fresh, "restore").output()).contains("equal to the backup");
+        assertThat(answer(fresh, "SELECT n FROM emptied").get("rows")).hasToString("[[null]]");
+    }
+
     private void forgeManifest(String pattern, String replacement) throws IOException, GeneralSecurityException {
         Path manifest = dir.resolve("backup/manifest.json");
         Files.writeString(manifest, Files.readString(manifest).replaceFirst(pattern, replacement));

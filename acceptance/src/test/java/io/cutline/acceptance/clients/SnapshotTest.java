@@ -346,6 +346,17 @@ class SnapshotTest {
         assertThat(send("GET /bad_orders", "").status()).isEqualTo(404);
     }
 
+    @Test
+    void anIndexThatHasOnlyPartOfABackupIsRefused() {
+        register("beside-a-restore", FAST);
+        send("PUT /half", "{'mappings': {'_meta': {'cutline_restore': 'unfinished'}}}")
+                .require();
+        Response refused = send("PUT /_snapshot/beside-a-restore/one" + WAIT, "{'indices': 'hal*'}");
+        send("DELETE /half", "").require();
+        assertThat(refused.status()).isEqualTo(503);
+        assertThat(refused.body()).contains("has only part of a backup");
+    }
+
     private void assertRestored(String prefix) {
         String latest = "'freshness': 'latest'";
         assertThat(join(cluster.rest(0), prefix, latest)).isEqualTo(join(cluster.rest(0), "", latest));

@@ -26,7 +26,7 @@ final class BackupAttempt {
 
     /** From after the cut, so that the mappings have every field of its documents. */
     private record Definitions(
-            Map<String, RemoteIndex.Description> indices, List<Views.View> views, List<Templates.Template> templates) {}
+            Map<String, RemoteIndex.Description> indices, List<Views.View> views, List<Templates.Template> templates, int wireLevel) {}
 
     private final RestClient rest;
     private final Set<String> names;
@@ -69,7 +69,7 @@ final class BackupAttempt {
                     aliases.path(name).path("aliases"),
                     contents.get(name)));
         }
-        return new Manifest(Manifest.FORMAT, taken, cut, indices, defined.templates(), defined.views());
+        return new Manifest(Manifest.FORMAT, defined.wireLevel(), taken, cut, indices, defined.templates(), defined.views());
     }
 
     /** Gives the columns that the index has so far. */
@@ -102,7 +102,9 @@ final class BackupAttempt {
             List<Views.View> views = Views.over(names, true, Views.read(rest));
             Map<String, RemoteIndex.Description> indices = new HashMap<>();
             names.forEach(name -> indices.put(name, describe(name)));
-            definitions = Optional.of(new Definitions(indices, views, Templates.read(rest)));
+            // After the mappings, so that no field is from a later level.
+            int wireLevel = new RemoteIndex(rest, names.iterator().next()).wireLevel();
+            definitions = Optional.of(new Definitions(indices, views, Templates.read(rest), wireLevel));
         }
         return definitions.get();
     }

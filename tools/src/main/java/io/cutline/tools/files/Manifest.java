@@ -7,12 +7,14 @@ import java.util.Map;
 /**
  * What a backup holds.
  *
+ * @param wireLevel the cluster's, or 0 before format 4
  * @param cut with each shard's last sequence number
  * @param templates null before format 3
  * @param views likewise
  */
 record Manifest(
         int format,
+        int wireLevel,
         String taken,
         JsonNode cut,
         List<Index> indices,

@@ -49,10 +49,16 @@ public final class RestoreCommand implements Callable<Integer> {
         Manifest manifest = folder.verify();
         List<Manifest.Index> indices = chosen(manifest);
         for (Manifest.Index index : indices) {
-            if (new RemoteIndex(options.node().rest(), index.name()).describe().isPresent()) {
+            var remote = new RemoteIndex(options.node().rest(), index.name());
+            int wireLevel = remote.wireLevel();
+            if (wireLevel < manifest.wireLevel()) {
+                throw new IllegalStateException(
+                        "the backup is of wire level %d, and at level %d its documents could mean other values. Run finish-upgrade first"
+                                .formatted(manifest.wireLevel(), wireLevel));
+            } else if (remote.describe().isPresent()) {
                 throw new IllegalStateException(index.name() + " exists, so nothing was restored");
             } else if (index.mappings() != null) {
-                SavedMappings.spellOut(index.mappings(), manifest.format());
+                SavedMappings.spellOut(index.mappings(), manifest, wireLevel);
             }
         }
         try (CutReader reader = new CutReader(options.node());

@@ -6,12 +6,21 @@ import java.util.stream.Stream;
 
 /** Spells out what a mapping left unsaid where it came from, and what a new index would otherwise take differently. */
 final class SavedMappings {
+    private static final int EMPTY_TAKES_NULL_VALUE_SINCE = 8;
+
     private SavedMappings() {}
 
-    /** Changes the mapping of a backup in place. */
-    static void spellOut(JsonNode mappings, int format) {
+    /**
+     * Changes one of a backup's mappings in place.
+     *
+     * @param wireLevel of the cluster that is to get it
+     */
+    static void spellOut(JsonNode mappings, Manifest backup, int wireLevel) {
+        int format = backup.format();
+        boolean defaultDiffers =
+                backup.wireLevel() < EMPTY_TAKES_NULL_VALUE_SINCE && wireLevel >= EMPTY_TAKES_NULL_VALUE_SINCE;
         parts(mappings).toList().forEach(part -> {
-            if (format < 4 && part.has("null_value")) {
+            if ((format < 4 || defaultDiffers) && part.has("null_value")) {
                 part.put("empty_takes_null_value", false);
             }
             if (format == 2) {
