@@ -44,6 +44,9 @@ Three came from reading the code around the targets. The fuzzer had not reached 
 5. **Nested lists between nodes.** A length was checked against the bytes left, but each level could claim them all, up
    to 1,200 levels. Lists now start small and grow. The test is in `CodecTest`.
 
+A later run of `http`, of 16,600 inputs, found that a `date_histogram` with `extended_bounds` of a thousand years allocates 265 MB under the fuzzer's hooks. By reading, the limit of 65,535 buckets bounds it. It was not traced, or changed.
+`sql` then passed 47,700 inputs.
+
 ## What went wrong
 
 - **The judge was blind at first.** A node logs every INTERNAL error, so the targets watch its log, and I matched a logger
@@ -59,6 +62,7 @@ Three came from reading the code around the targets. The fuzzer had not reached 
 ## Not covered
 
 - Inputs are at most 4 KB. Deep and large SQL is in `HostileInputTest`.
+- `http` reaches no template, named cut, snapshot, user or `/_aliases`.
 - The node runs without security, so TLS, SCRAM and Basic are not fuzzed.
 - A codec may refuse bytes with any runtime exception. A damaged request from a peer fails that call as INTERNAL, with a
   warning, and `ports` does not count it. What a handler does with a well-formed but senseless request is not fuzzed:
