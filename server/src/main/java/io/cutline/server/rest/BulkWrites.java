@@ -277,7 +277,8 @@ final class BulkWrites {
                 errors |= result instanceof WriteResult.Failed;
                 if (result.invitesResend()) {
                     refused++;
-                    index.ifPresent(_ -> stopped.putIfAbsent(shardOf(write), result));
+                    // Whatever kept a write from being sent keeps back the later ones to its document too.
+                    index.filter(_ -> stop == null).ifPresent(_ -> stopped.putIfAbsent(shardOf(write), result));
                 }
             }
             writes = new ArrayList<>();

@@ -173,6 +173,7 @@ class LargeBulkTest {
         String item = "{\"create\":{\"_index\":\"%s\",\"_id\":\"%s\"}}\n{}\n";
         String body = item.formatted("u", "a")
                 + item.formatted("alias", "a")
+                + item.formatted("u", "a")
                 + (inALaterSlice ? BODY : "")
                 + item.formatted("u", "b")
                 + item.formatted("t", "a")
@@ -180,7 +181,7 @@ class LargeBulkTest {
 
         assertThat(Json.MAPPER.readTree(post(body).body()).findValues("create"))
                 .map(result -> result.get("status").asInt())
-                .containsExactly(201, 503, 201, 201, 503);
+                .containsExactly(201, 503, 503, 201, 201, 503);
     }
 
     private static IndexInfo index(String name, Mapping mapping) {
