@@ -11,3 +11,5 @@ Found by a model's independent test of the second fix of [252](252-suspended-lea
 **The tests.** `WaitingWriteTest.noWritePassesOneThatWaitsForAQuorum`, `LateChangesTest.noChangePassesOneThatWaitsForAClock` and `OrderedStepsTest`.
 
 **The cost.** A lost confirmation holds up the group's later writes too, until it times out after a second.
+
+**A lead.** With one follower paused and the other's connections being reset, writes whose clients had hung up 0.3 s before undid later ones in fd08bf64 too: 21 of 204. That is within [the time that a late request has](../../docs/limits.md#what-can-lose-data), and was not traced.

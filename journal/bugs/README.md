@@ -308,6 +308,24 @@ Every wait has an end, and a query keeps its cut while it waits.
 - 253: [A deposed leader whose clock had stood still granted leases](253-suspended-leader-grants-leases.md)
 - 254: [Small updates ended a held cut beside large documents](254-small-updates-end-a-held-cut.md)
 - 255: [`HalfChangedTest` lost its leader on overloaded cores](255-half-changed-test-loses-its-leader.md)
+- 256: [A backup of an earlier node was restored with other numbers](256-backup-of-an-earlier-node.md)
+- 257: [A restore moved dates that were written before `finish-upgrade` (open)](257-restore-moves-earlier-dates.md)
+- 258: [Idle sessions kept their last query's rows](258-idle-sessions-keep-rows.md)
+- 259: [A snapshot took an index that `cutline restore` had half filled](259-snapshot-of-a-half-restored-index.md)
+- 260: [A bulk's write passed one that had failed under an alias](260-write-passes-one-that-failed-under-an-alias.md)
+- 261: [A leader's time could run backwards](261-leader-time-ran-backwards.md)
+- 262: [One lost shard made other indices keep all their superseded rows](262-lost-shard-makes-others-keep-everything.md)
+- 263: [A backup of wire level 8 had other numbers if it was restored before `finish-upgrade`](263-restore-below-the-backups-level.md)
+- 264: [264: a restore dropped a view over an alias in silence](264-view-over-a-taken-alias.md)
+- 265: [265: health explained neither a drain that cannot end nor a wait for seeds](265-health-while-shrinking.md)
+- 266: [Other clients' small writes waited with a large document, and were refused with it](266-small-writes-share-a-wide-call.md)
+- 267: [A large write whose client had hung up waited for room, and undid a later one](267-abandoned-write-at-the-gate.md)
+- 268: [268: salvage was silent about a damaged log entry](268-salvage-silent-about-its-log.md)
+- 269: [A leader logged writes out of the order in which they came](269-writes-logged-out-of-order.md)
+- 270: [A lost shard made the others of its index keep all their superseded rows](270-lost-shard-makes-its-siblings-keep-everything.md)
+- 271: [Over very slow links, the metadata takes no change (open)](271-slow-metadata-leader-is-never-found.md)
+- 272: [One write that failed under an alias got the rest of a large bulk refused](272-failed-alias-fails-the-rest-of-a-bulk.md)
+- 273: [A cursor's second run listed a later catalog](273-second-run-reads-a-later-catalog.md)
 - [Buckets differed from OpenSearch's](buckets-unlike-opensearchs.md)
 - [A waiting request got 503 when a loss was accepted in its index](call-across-an-accepted-loss.md)
 - [A snapshot that was listed as failed turned into a success](failed-snapshot-turns-to-success.md)
@@ -344,3 +362,7 @@ Every wait has an end, and a query keeps its cut while it waits.
 - [An only replica stayed in trouble after a passing read error](only-replica-stays-yellow.md)
 - [A snapshot was a success, and could not be restored](snapshot-rests-on-a-damaged-piece.md)
 - [On busy cores, a build went on untrained](training-takes-half-a-recording.md)
+- [The check of one node's share found 149 of 200 answers different (K15)](k15-void-check-of-a-share.md)
+- [`n::oid` and `n::regtype` were one key of `GROUP BY` (rest of K20)](k20-casts-to-objects-as-keys.md)
+- [K29: secrets lie in clear, and a node's key cannot be revoked](k29-secrets-in-clear.md)
+- [Tests that took a leader for granted](tests-under-stalls.md)

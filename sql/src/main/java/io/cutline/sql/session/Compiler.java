@@ -42,7 +42,7 @@ final class Compiler {
             EnumSet.of(ErrorCode.INDEX_NOT_FOUND, ErrorCode.UNDEFINED_COLUMN, ErrorCode.UNAVAILABLE);
 
     /** @param lifted the values of the parameters that stand for literals. Either all do or none */
-    record Planned(Compiled compiled, List<Expr.Literal> lifted, Shape shape) {
+    record Planned(Compiled compiled, List<Expr.Literal> lifted, Shape shape, long stateVersion) {
         List<Type> parameterTypes() {
             return lifted.isEmpty() ? compiled.parameterTypes() : List.of();
         }
@@ -102,7 +102,11 @@ final class Compiler {
     Optional<Compiled> rowByRow(Planned first, CancellationToken watch) {
         try {
             Shape shape = first.shape().takenRowByRow();
-            ClusterState state = first.compiled().laidOver(catalog.state());
+            ClusterState now = catalog.state();
+            if (first.compiled().listsIndices() && now.version() != first.stateVersion()) {
+                return Optional.empty();
+            }
+            ClusterState state = first.compiled().laidOver(now);
             return Optional.of(withActivityIfNeeded(compiler -> compiler.plan(shape, state, watch), watch)
                             .compiled())
                     .filter(first.compiled()::meansTheSameAs);
@@ -184,7 +188,7 @@ final class Compiler {
         Supplier<Compiled> planning =
                 () -> cached(key, shape.zone(), state).orElseGet(() -> planAndKeep(key, shape, state));
         Compiled compiled = cached(key, shape.zone(), state).orElseGet(() -> planners.run(planning, watch));
-        return new Planned(compiled, shape.values(compiled.parameterTypes()), shape);
+        return new Planned(compiled, shape.values(compiled.parameterTypes()), shape, state.version());
     }
 
     private Optional<Compiled> cached(String key, Zone zone, ClusterState state) {

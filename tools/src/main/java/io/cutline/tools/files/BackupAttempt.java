@@ -26,7 +26,10 @@ final class BackupAttempt {
 
     /** From after the cut, so that the mappings have every field of its documents. */
     private record Definitions(
-            Map<String, RemoteIndex.Description> indices, List<Views.View> views, List<Templates.Template> templates, int wireLevel) {}
+            Map<String, RemoteIndex.Description> indices,
+            List<Views.View> views,
+            List<Templates.Template> templates,
+            int wireLevel) {}
 
     private final RestClient rest;
     private final Set<String> names;
@@ -69,7 +72,8 @@ final class BackupAttempt {
                     aliases.path(name).path("aliases"),
                     contents.get(name)));
         }
-        return new Manifest(Manifest.FORMAT, defined.wireLevel(), taken, cut, indices, defined.templates(), defined.views());
+        return new Manifest(
+                Manifest.FORMAT, defined.wireLevel(), taken, cut, indices, defined.templates(), defined.views());
     }
 
     /** Gives the columns that the index has so far. */
