@@ -3,6 +3,30 @@
 The ids are those of [the list](../repro/promises.md). It had 69 promises at f5f98ea, and a second reading of the same documents added Q14 to Q16, M6, O19 to O21 and S8.
 The known issues that are named here are those of ba9da66c. The scripts are in `repro/`.
 
+## The checks after fd08bf64
+
+Models that had written none of the code made these records. The first six are of 80bd00fc, on up to eight cores of their own. The last is of 2c632a56, on six cores that it shared with the test suite.
+
+| run | writes, answers, faults | result |
+| --- | --- | --- |
+| three nodes: floods, both overrides, a woken predecessor, full and stale disks | 106,036, 18,272, 9 | **P9**: in a mixed flood, 57 of 12,701 requests had no answer, and p99 was 18.4 s. An index waited for `accept-data-loss`, as O3 allows |
+| a rolling upgrade from fd08bf64 | 25,513, 3,613, 11 steps | held |
+| moves, old disks, recreated indices, kills in exports, held and named cuts | 1.08 million, 1,452, 22 | held |
+| real losses, then `accept-data-loss` | 52,958, 1,201, 6 | held |
+| `wide_check.py` on four nodes | 113,989, 1,886, 5 | held |
+| `copies_under_faults.py` | 28,600, 27 snapshots, 5 | held |
+| `promise_check.py --seed 18031 --nodes 3 --seconds 8 --load .5 --duration 420 --beside features,schema --faults kill@leader,pause@assembler,partition@leader,power,kill@assembler,pause@leader,partition@assembler,power-all` | 114,908, 14,842, 20 | **P6**: [bug 275](bugs/275-cut-id-unknown-beside-a-partition.md) |
+
+Not covered: clock faults, more than five nodes, B2, B7, B9, B10, the T rows, U4, U5, and many later rows of W, Q, N, V, M, O and S.
+
+**The cases of `repro/cases.txt`** that are marked `fixed` ran on cores that were several times overloaded.
+
+- At 80bd00fc, 362 of 367 said `ok`. One found [bug 258](bugs/258-idle-sessions-keep-rows.md). Four missed a time or a rate: `rolling_upgrade.py`, `slow_relay_is_never_avoided_by_writes.py`, `flood_stalls_on_flushes.py` and `flood_of_queries_on_fresh_nodes.py`. The last three have not passed since.
+- At 2c632a56, the 18 newest and 262 others said `ok`, `rolling_upgrade.py` among them. `export_waits_for_a_narrow_link.py` timed out, for no known cause. One could not be staged, and about a hundred were not reached.
+
+Beside that second run, three cases of `FaultCheckTest` failed. Two broke promise 6, one of them with an `age_ms` of 30,439 where `max_staleness` was 30 s, and the third ran out of time.
+`ConsoleTest` failed there too, since it expected one of two examples that the console may offer. It now expects the right answer to whichever is offered.
+
 ## The check of 43bb442f
 
 **No run found a lost write, a wrong answer or a torn cut. Three broke a promise about time, and none of those is mended.** The build was trained. Each run had cores of its own, its clients included, while the test suite ran on the other half of the machine. No seed was run twice on it.

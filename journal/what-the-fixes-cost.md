@@ -170,3 +170,26 @@ These runs were not profiled. They cover the 40 s after a load, in which join in
 `standard` takes a fifth less CPU than in 2b570f3, with a lower p99, but its median is 7 and 13% higher, and its load 18 and 4% longer.
 On `explosion` the aggregates' median is a third or less, and the exports' 20 and 13% lower. But in one pair the slowest aggregate took 3.0 s against 0.2, the bulks' p99 was 50% higher, and the load 14% longer.
 The host withheld 35 CPU-seconds from that run and none from its partner. In the other pair it was 2b570f3 that had an aggregate of 2.1 s. Neither was profiled.
+
+## The fixes after fd08bf64
+
+The commands at the top, with seed 80801, alternately. No join or bulk failed, and every checked answer was right: 469 to 541 a run on `standard`, and all 34 on `explosion`.
+
+| `standard` | fd08bf64 | 5e7b893e | median |
+| --- | --- | --- | --- |
+| joins, p50 in ms | 10.2, 8.8, 8.5 | 11.1, 9.5, 8.7 | +8% |
+| joins, p99 in ms | 30.6, 24.3, 25.6 | 35.7, 26.5, 25.2 | +3% |
+| bulks, p99 in ms | 66, 54, 57 | 85, 63, 57 | +9% |
+| the nodes' cores | 7.9, 7.1, 6.9 | 8.8, 7.9, 7.4 | +10% |
+
+Each median lies within fd08bf64's range, but the cores were 6 to 10% more in every pair. The host withheld 154 and 129 CPU-seconds from the first pair.
+At 456e6f47, before [each entry waited for a quorum](bugs/252-suspended-leader-takes-a-failed-write.md), the cores were 7.4, 7.3 and 8.2 against 7.4, 7.5 and 7.5.
+
+| `explosion` | fd08bf64 | 8169c2e6 | median |
+| --- | --- | --- | --- |
+| joins, p50 in ms | 67, 64, 46 | 76, 121, 65 | +20% |
+| joins, p99 in ms | 2,203, 3,664, 2,647 | 3,518, 3,700, 2,860 | +33% |
+| bulks, p99 in ms | 121, 168, 104 | 288, 235, 133 | +94% |
+| the nodes' cores | 5.8, 7.6, 5.4 | 7.8, 8.0, 6.8 | +34% |
+
+**`explosion` was worse in every pair.** It was not profiled, nor timed again after the later fixes. `slice` was not timed.

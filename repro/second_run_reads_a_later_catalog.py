@@ -11,8 +11,11 @@ from verdict import end, must
 LARGE = 20 if "control" in sys.argv else 2_000_000_000
 GUARDED = f"""(SELECT bool_and(CASE WHEN (SELECT n < 9) THEN (SELECT max(n * m) FROM (VALUES (2), (3)) b (m)) > 0 END)
                FROM (VALUES (1), ({LARGE})) a (n))"""
+LISTED = (
+    "index_name::text FROM cutline.cuts" if "cuts" in sys.argv else "table_name::text FROM information_schema.tables"
+)
 QUERY = f"""SELECT generate_series(1, 60000), repeat('x', 500) UNION ALL
-            SELECT 0, table_name::text FROM information_schema.tables WHERE {GUARDED}"""
+            SELECT 0, {LISTED} WHERE {GUARDED}"""
 
 
 def rows(pg: Pg, sql: str) -> list[list[str]]:

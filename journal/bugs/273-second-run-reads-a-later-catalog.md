@@ -6,7 +6,7 @@ Found by a model's independent test of the last fix of K59, which let a second r
 
 **The cause.** The catalog's rows are part of a plan, and the second run was planned from the state of its own time.
 
-**The fix.** A statement that lists indices gets no second run once the metadata has changed. To keep the first state with the plan was not chosen, since each prepared statement could then hold one of its own, uncharged.
+**The fix.** A statement that reads the catalog gets no second run once the metadata has changed. To keep the first state with the plan was not chosen, since each prepared statement could then hold one of its own, uncharged.
 
 **The test.** The script, which CI runs.
 

@@ -52,8 +52,10 @@ async function opensWithTheSchemaAndAnExample() {
   await isOnScreen('#indices button');
   await isOnScreen('.node');
   await see('.CodeMirror', 'FROM parts');
+  // If its sample of the join is slow, the console offers a count by maker instead.
+  const isByMaker = (await page.innerText('.CodeMirror')).includes('GROUP');
   await page.click('#run');
-  await see('td', '2000');
+  await see('td', isByMaker ? '1000' : '2000');
   await page.fill('#find', 'countr');
   assert.deepEqual(await texts('#indices :is(summary, span)'), ['makers', 'country']);
   await page.fill('#find', '');

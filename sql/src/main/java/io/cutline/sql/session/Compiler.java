@@ -103,7 +103,7 @@ final class Compiler {
         try {
             Shape shape = first.shape().takenRowByRow();
             ClusterState now = catalog.state();
-            if (first.compiled().listsIndices() && now.version() != first.stateVersion()) {
+            if (first.compiled().readsCatalog() && now.version() != first.stateVersion()) {
                 return Optional.empty();
             }
             ClusterState state = first.compiled().laidOver(now);
