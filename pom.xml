@@ -14,6 +14,8 @@
     <module>core</module>
     <module>simulation</module>
     <module>shard</module>
+    <module>joinindex</module>
+    <module>metadata</module>
     <module>net</module>
     <module>raft</module>
     <module>cluster</module>
@@ -74,6 +76,16 @@
       <dependency>
         <groupId>io.cutline</groupId>
         <artifactId>cutline-shard</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.cutline</groupId>
+        <artifactId>cutline-joinindex</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.cutline</groupId>
+        <artifactId>cutline-metadata</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -29,5 +29,10 @@
       <artifactId>cutline-simulation</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.cutline</groupId>
+      <artifactId>cutline-joinindex</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

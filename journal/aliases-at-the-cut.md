@@ -1,8 +1,8 @@
 # An alias is resolved as of the cut
 
 **The problem.** 2b570f3 read an alias from the newest metadata, and the rows from a cut some 300 ms older. Two scripts showed it.
-`repro/alias_shows_half_loaded_index.py` fills an index and moves an alias to it, and the next query through the alias finds the index empty.
-`repro/alias_moves_inside_repeatable_read.py` gets two answers to one query in one REPEATABLE READ transaction.
+`repro/guards/alias_shows_half_loaded_index.py` fills an index and moves an alias to it, and the next query through the alias finds the index empty.
+`repro/guards/alias_moves_inside_repeatable_read.py` gets two answers to one query in one REPEATABLE READ transaction.
 
 ## Options
 

@@ -78,7 +78,7 @@ We did not go on to the whole. The eighth went well only at its end, and there i
 500 million orders, all 60 million suppliers and 20 million buyers, with three replicas, on six virtual machines of 8 cores and 32 GB. The nodes had default settings, and the indices 12, 6 and 4 groups.
 Each node had 30 shards of orders and a third of the joins, as one of 48 would. But the six also had all the suppliers and all the writes, which 48 would share. On the other hand a join asked two sets of replicas and not sixteen, and `buyer` returned an eighth of its rows.
 
-Every figure is from [one run](../results/an-eighth-mended.txt) of [the script](../docs/benchmark.md#full-size), after an hour's worth of supplier changes. Such machines differ in speed by up to a factor of two.
+Every figure is from [one run](../results/an-eighth-mended.txt) of [the script](../docs/internals/benchmark.md#full-size), after an hour's worth of supplier changes. Such machines differ in speed by up to a factor of two.
 1,000 of the 89,418 answers were checked against plain loops, and all were right. Of those, 497 came within 600 ms of the pause, the kill or the restart.
 
 This is the mix without `export`, beside 20,000 writes a second, over 900 connections. No join failed or was refused. The rows for faults leave out the 136 joins that were in the victim's own hands.

@@ -133,14 +133,14 @@ memory of the node that you ask and need no cut, so they answer while cuts are s
 | --- | --- |
 | `information_schema.schemata`, `.tables`, `.columns`, `.table_privileges` | schema, index, field, and index again |
 | `pg_namespace`, `pg_class`, `pg_tables`, `pg_attribute` | the same. They do not list the catalog itself, nor hidden columns such as `_id` |
-| `pg_views`, `information_schema.views`, `cutline.views` | [saved view](../docs/views.md). `pg_class`, `pg_attribute` and `information_schema` list those beside the indices, as do `cutline.tables` and `cutline.columns` |
+| `pg_views`, `information_schema.views`, `cutline.views` | [saved view](../docs/guides/views.md). `pg_class`, `pg_attribute` and `information_schema` list those beside the indices, as do `cutline.tables` and `cutline.columns` |
 | `pg_type`, `pg_settings` | type and setting that Cutline has |
-| `pg_roles`, `pg_user`, `pg_auth_members` | `cutline`, who owns everything, you, and your [roles](../docs/security.md#roles-and-their-limits), with their limits in `rolconfig`. An admin of the cluster sees all but the first user |
+| `pg_roles`, `pg_user`, `pg_auth_members` | `cutline`, who owns everything, you, and your [roles](../docs/operating/security.md#roles-and-their-limits), with their limits in `rolconfig`. An admin of the cluster sees all but the first user |
 | `pg_stat_user_tables` and its like | index. Every count is NULL, as is every size, such as `pg_table_size` |
 | `pg_index`, `pg_constraint`, `pg_proc`, `pg_sequence` and some fifty more | none: Cutline has no such things, and does not list its built-in functions |
 | `cutline.indices`, `cutline.fields` | index, with its numbers of shards and fields; field |
-| `cutline.queries` | query running on this node, with the `id` by which [REST](../docs/operations.md) cancels it |
-| `cutline.recent_queries` | query that has [lately ended](../docs/monitoring.md#running-recent-and-slow-queries) on any node, with its `elapsed_ms`, `sqlstate` and `error` |
+| `cutline.queries` | query running on this node, with the `id` by which [REST](../docs/operating/operations.md) cancels it |
+| `cutline.recent_queries` | query that has [lately ended](../docs/operating/monitoring.md#running-recent-and-slow-queries) on any node, with its `elapsed_ms`, `sqlstate` and `error` |
 | `cutline.cuts` | index: its newest `cut_id`, that cut's `age_ms`, and the `trouble` that holds it back, such as `no leader vouches for shards orders[3]`. A node that reaches no other says so, and gives no age until its lease has lapsed; then it gives the least |
 
 Each of PostgreSQL's has all its columns. [`relations.txt`](../sql/src/main/resources/io/cutline/sql/catalog/relations.txt) lists them, [`views.sql`](../sql/src/main/resources/io/cutline/sql/catalog/views.sql) gives the rows, and

@@ -15,7 +15,7 @@ quorum at all, so no group can stop it, and only time can.
 
 ## Fencing the groups
 
-A deletion now has two entries in the metadata log. The first moves the index to a list of [deletions](../net/src/main/java/io/cutline/net/state/Deletion.java), which keeps
+A deletion now has two entries in the metadata log. The first moves the index to a list of [deletions](../metadata/src/main/java/io/cutline/metadata/Deletion.java), which keeps
 its name taken. The metadata's leader logs the second when it is safe. All that the leader knows about a deletion comes with the nodes' polls, so
 a new leader learns it again within one poll, and the node that was asked may die.
 

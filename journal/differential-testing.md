@@ -2,7 +2,7 @@
 
 ## The problem
 
-We promise PostgreSQL's answers, and wrote the parser, the typing rules, the functions and the operators ourselves. Expected values typed into a test would only repeat what the author believes about PostgreSQL. So no SQL test in `acceptance` holds one. Each statement goes to a real cluster and a real PostgreSQL 15, and names, types, values and SQLSTATEs are compared. [The SQL reference](../docs/sql.md) has the counts.
+We promise PostgreSQL's answers, and wrote the parser, the typing rules, the functions and the operators ourselves. Expected values typed into a test would only repeat what the author believes about PostgreSQL. So no SQL test in `acceptance` holds one. Each statement goes to a real cluster and a real PostgreSQL 15, and names, types, values and SQLSTATEs are compared. [The SQL reference](../docs/reference/sql.md) has the counts.
 
 ## Choices
 

@@ -6,7 +6,7 @@ At 300 joins and 20,000 writes a second, **p99 is 29 to 32 ms, and 33 to 38 ms i
 has 151 to 170 ms at that load. Cutline held 1,200 joins a second in three runs of three, and 1,500 in one. That is well short of
 the target, and the lightest queries are slower than PostgreSQL's.
 
-All of this is the [benchmark's](../docs/benchmark.md) reference set-up: `standard`, six nodes on 24 cores, three replicas, fsync on, the cache
+All of this is the [benchmark's](../docs/internals/benchmark.md) reference set-up: `standard`, six nodes on 24 cores, three replicas, fsync on, the cache
 off, and the client on 8 more cores, of an AMD EPYC virtual machine that ran nothing else. There were two sittings, each of three
 alternating pairs of runs:
 
@@ -159,7 +159,7 @@ joins a second, and OpenSearch at 195 to 210. The targets were set from those fi
 
 ## The release against 13ce5d01
 
-This is the [benchmark's](../docs/benchmark.md) `standard`, with three replicas and fsync on. Six trained nodes with heaps of 3 GB shared 24 cores, and the client had 8 more, of an AMD EPYC virtual machine that ran nothing else.
+This is the [benchmark's](../docs/internals/benchmark.md) `standard`, with three replicas and fsync on. Six trained nodes with heaps of 3 GB shared 24 cores, and the client had 8 more, of an AMD EPYC virtual machine that ran nothing else.
 They talked over loopback, without TLS. The release and 13ce5d01 ran alternately, on the same seeds, and a cell lists every run in order. About 100 answers of each warm step were replayed, and all of those were right.
 
 | | ba9da66c, the release | 13ce5d01 | aim |

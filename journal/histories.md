@@ -79,6 +79,6 @@ bin/cutline admin rejoin --http NODE:9240      # or POST /_cluster/_rejoin
 
 That makes this one node leave its history for the other, **and what only it holds is lost to the cluster.** Replicas that cannot go on there are moved to its `forgotten/`.
 Run it before `accept-data-loss`, which gives up no node that is heard from in another history: the replicas of groups that were not forced come back whole.
-You may keep either side: run it on each node of the other, after a [backup](../docs/snapshots.md#backup-and-restore) of that side if you want its documents. A node that has served in its history, or was a survivor of the override, then stops, and joins at its next start.
+You may keep either side: run it on each node of the other, after a [backup](../docs/operating/snapshots.md#backup-and-restore) of that side if you want its documents. A node that has served in its history, or was a survivor of the override, then stops, and joins at its next start.
 
 Cut ids jump ahead at the override, to as many as 19 digits, and compare only within a history. A `min_cut` from another is refused. So may be one that the surviving voters had missed.

@@ -1,8 +1,8 @@
 # A loss that is known stops the index, and accepting it keeps what is sound
 
 **How it showed.** At ba9da66c an index without replicas got an old disk back. SQL said "has lost writes", but health was green, `GET` gave the old version, and `if_seq_no` with a lost
-version replaced another client's write (`repro/known_loss_leaves_documents_served.py`). And after one flipped byte in the last entry of an only replica's log, `accept-data-loss` left 0 of 199
-sound documents (`repro/one_bad_byte_empties_only_replica.py`).
+version replaced another client's write (`repro/fixed/known_loss_leaves_documents_served.py`). And after one flipped byte in the last entry of an only replica's log, `accept-data-loss` left 0 of 199
+sound documents (`repro/guards/one_bad_byte_empties_only_replica.py`).
 
 ## Finding the loss before anything is served
 
@@ -24,10 +24,10 @@ Reading for holes found three.
   That needs nothing stored. It costs each group an election, of a second or two, at each `accept-data-loss`, and once at the upgrade for an index that has had one.
 - A learner that was away during the override would have stopped the index again on its return. The override gives it up.
 
-**What failed.** That election made `repro/accept_data_loss_in_a_move_stops_group.py` end red in one run of two. The script repeats the override without a pause. The other run's log showed it taking an only voter between two terms for a
+**What failed.** That election made `repro/fixed/accept_data_loss_in_a_move_stops_group.py` end red in one run of two. The script repeats the override without a pause. The other run's log showed it taking an only voter between two terms for a
 group without a leader. By reading, that drops a newcomer, which the voter then adds all the same; the red run's logs were not kept. The override now waits for an only voter that is about to lead, and for a new voter that is about to be intact (`SurveyTest`).
 
-**A survivor that stayed red.** One run of `repro/late_accept_data_loss_drops_writes.py` ended with the forced survivor waiting for its peers for good, though the command had answered 200. The voter that was given up had just returned, as a newcomer.
+**A survivor that stayed red.** One run of `repro/fixed/late_accept_data_loss_drops_writes.py` ended with the forced survivor waiting for its peers for good, though the command had answered 200. The voter that was given up had just returned, as a newcomer.
 By reading, a roll call among the old voters was under way during the force. It then claimed, and its own promise ended its trust, while Ratis elected it alone, so no further roll was called. A round no longer claims once the voters have changed.
 `OvertakenCanvassTest` shows that claim. That the run met this race is an inference, since the next run, on the same build, went well.
 
@@ -55,7 +55,7 @@ Entries after a flaw are not replayed. That would show a state that never was: a
 ### A damaged shard
 
 At first such a shard went on empty, for fear that its other segments would bring back versions that had been replaced. But nearly every byte on a disk is in a segment, so that was the usual outcome.
-`repro/one_flaw_in_each_kind_of_file.py` flips one byte in indices of 3,101 documents.
+`repro/fixed/one_flaw_in_each_kind_of_file.py` flips one byte in indices of 3,101 documents.
 
 | the byte is in | kept at 10d010e9 | kept by `Remnant` |
 | --- | ---: | ---: |

@@ -102,13 +102,13 @@ Longer runs found nothing: 1,500 seeds of `SourcePropertyTest`, 2,000 of `Segmen
 Slots spell the usual escapes of JSON's writers, decimals without an exponent, epoch seconds and milliseconds, and ISO 8601 dates. Other spellings, unmapped fields and arrays that are not `nested` stay in the shape, coded as text.
 Each shape is spelled back and compared with its source as it is made. If they differ, the source is kept whole.
 
-An open segment keeps about 1.2 bytes a document on the heap, and reads its tables of codes when it needs them. Both are [charged to `segments`](../docs/resources.md#memory).
+An open segment keeps about 1.2 bytes a document on the heap, and reads its tables of codes when it needs them. Both are [charged to `segments`](../docs/operating/resources.md#memory).
 
 Segments are read page by page, whatever the disk's read-ahead is, and long reads ask ahead for themselves. A shard that is being loaded puts off its merges, so the last come up to 90 s afterwards.
 
 ## Its bytes and time
 
-One shard of each kind, with everything that it has on disk. Orders and suppliers are those of [the profile `full`](../docs/benchmark.md).
+One shard of each kind, with everything that it has on disk. Orders and suppliers are those of [the profile `full`](../docs/internals/benchmark.md).
 
 | documents | their source, bytes | stored, bytes |
 | --- | ---: | ---: |

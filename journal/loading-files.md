@@ -35,7 +35,7 @@ every date pattern on any text of three words, and a regular expression on every
 Of 75 ways to save one table, none is misread but for serial days, which stay numbers. Sixteen are refused with their cause.
 Some files that loaded rightly are now asked about, such as one whose only fractions have three places. `COPY`'s rows of nothing but NULLs are passed over with a spreadsheet's empty rows.
 
-**Tests.** `DataFileTest`, `LoadTest`, and kinds 11 to 14 of `repro/answers_differ.py`.
+**Tests.** `DataFileTest`, `LoadTest`, and kinds 11 to 14 of `repro/guards/answers_differ.py`.
 
 ## Five more kinds
 
@@ -72,5 +72,5 @@ A first column with no name, as pandas and R write it, is `row_label`. A line th
 | dates | ISO 8601, `2024/01/31`, `31.01.2024`, `31 Jan 2024`, and `1/31/2024` where one order fits the column. `20240131` among dates. A time with no zone is UTC | `3/4/2024`; a year of two digits; other forms, such as `2024.01.31`; a number among dates, but for milliseconds of 13 digits; `45297` under a name such as `due_date` | `--date-format d/M/yyyy`, `epoch_millis`, `epoch_second` or `serial_day` |
 | missing values | empty cells; R's `NA`, where all text has quotes | a word among numbers or dates; `#N/A`, `NULL`, `NaN` or `\N` anywhere; `NA`, but among codes such as `ZA` | `--null '#N/A'` |
 
-Amounts become `double`. `--type price=decimal:2` makes one [exact](../docs/documents.md#money), to two places. A last row that totals the others is refused, and so is a workbook. A field with a `format` of its own gets its cells as they are spelled.
+Amounts become `double`. `--type price=decimal:2` makes one [exact](../docs/reference/documents.md#money), to two places. A last row that totals the others is refused, and so is a workbook. A field with a `format` of its own gets its cells as they are spelled.
 Serial days count from 1900. Under a name that does not suggest a day they are numbers, unless you give `--type` too.

@@ -9,7 +9,7 @@ thought filled a node's memory for queries, after which other clients' queries f
 
 ## The pool
 
-`MemoryPool` is 70% of the heap, or [down to 55% of a small one](#afterwards), with a child for each use. [The manual](../docs/resources.md#memory) has the shares. There is one rule: a
+`MemoryPool` is 70% of the heap, or [down to 55% of a small one](#afterwards), with a child for each use. [The manual](../docs/operating/resources.md#memory) has the shares. There is one rule: a
 child's claim is the larger of its guarantee and what it holds, and the claims must fit.
 
 Only this design was built. These were weighed on paper:

@@ -60,7 +60,7 @@ A real node's cache cannot hold all its shards' keys. With 8 MB for 2 million or
 
 A merge passes over its segment once more for each pin that it archives for. Splitting in two steps would cure that, and was not built.
 
-`repro/time_named_cuts.py` ran on the profile `small`, with three cold nodes on three busy cores. Medians of nine: naming 640 ms, listing 48 and deleting 190. Naming an earlier cut took 940, once.
+`repro/checks/time_named_cuts.py` ran on the profile `small`, with three cold nodes on three busy cores. Medians of nine: naming 640 ms, listing 48 and deleting 190. Naming an earlier cut took 940, once.
 Its four queries took 37 to 60 ms at the named cut, and 40 to 62 at the newest. Its effect on other queries was [timed with the snapshots](snapshots.md).
 
 ## A join key does not fit
@@ -103,7 +103,7 @@ So a cut costs nothing at first, and at most one more copy of its indices. Those
 The list has `kept_versions` and `kept_bytes` for each cut and each of its indices, and a total that counts shared versions once. They are for **one replica** of each shard, and `null` if a group does not answer within 5 s.
 A cut can be deleted on a disk that is too full for writes.
 
-A query at a named cut uses no join index or projection, and asks for none. It loads the columns that it needs into a cache of its own, which has a sixth of what [`columns`](../docs/resources.md#memory) may have, is charged to `segments`, and is emptied a minute after the last such query.
+A query at a named cut uses no join index or projection, and asks for none. It loads the columns that it needs into a cache of its own, which has a sixth of what [`columns`](../docs/operating/resources.md#memory) may have, is charged to `segments`, and is emptied a minute after the last such query.
 So it costs by the size of its indices, and not by the rows that match. [The journal](named-cuts.md) has the times.
 
 - `DELETE /{index}` gets 409 while a cut has the index.

@@ -54,7 +54,7 @@ Counting the columns in the memtable's size would have flushed it sooner, but no
 
 - A nested table can have a join index, but that is not saved, and so is built again after a restart. It cannot be the numbered side of a join.
 - Documents that are filtered by `EXISTS` over their elements are read from their parts, and not from a projection.
-- The joins that [the manual](../docs/documents.md#nested-fields) lists still send ids. An element's `text` has no terms.
+- The joins that [the manual](../docs/reference/documents.md#nested-fields) lists still send ids. An element's `text` has no terms.
 - A backup does not know which documents fit a nested field. `restore` maps those first, and starts again with them last if a document is refused.
 
 ## A shard of the real size
@@ -67,7 +67,7 @@ With four shards of suppliers it takes 0.8 to 1.4 times as long.
 ## Nested tables and money, timed
 
 Medians of 16 runs, in ms, with every answer checked. One shard has the real size: 8.3 million orders, with 25 million lines. Its node had a heap of 3 GB, shared two cores of a busy machine with its client, and was built without training.
-The command is `python3 repro/time_line_items.py DIR --orders 8333333 --shards 1 --repeats 16`.
+The command is `python3 repro/checks/time_line_items.py DIR --orders 8333333 --shards 1 --repeats 16`.
 
 | query | HTTP | `psql` |
 | --- | ---: | ---: |
@@ -82,7 +82,7 @@ The command is `python3 repro/time_line_items.py DIR --orders 8333333 --shards 1
 
 The first query of a SKU on a cold node took 8.4 s, to build its column. A buyer's took 1.1 s.
 
-`python3 repro/time_searches.py DIR --orders 8333333` searches the same shard, whose times are in no order.
+`python3 repro/checks/time_searches.py DIR --orders 8333333` searches the same shard, whose times are in no order.
 
 | search | ms |
 | --- | ---: |
@@ -120,7 +120,7 @@ A field with `"meta": {"array": "true"}` is a SQL array of up to 100,000 element
 In an array of objects, such a field gathers its values from all of them, and has NULL for each that lacks it. So `unnest("lines.sku", "lines.discount")` gives
 a row for each line. Inner arrays are flattened, so once a line has several values for a field, that field's places do not count lines. Whatever goes by them then
 fails on that document: a subscript, a slice, `array_position`, `WITH ORDINALITY`, and `unnest` beside an array that does not have the same objects in the same places.
-`= ANY`, `&&` and `unnest` by itself work. Map such lines as [nested](../docs/documents.md#nested-fields) instead. To join on the elements:
+`= ANY`, `&&` and `unnest` by itself work. Map such lines as [nested](../docs/reference/documents.md#nested-fields) instead. To join on the elements:
 
 ```sql
 SELECT ... FROM posts p JOIN users u ON u.id = ANY (p.readers)                -- each pair once

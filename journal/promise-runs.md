@@ -146,7 +146,7 @@ All had `-XX:TieredStopAtLevel=1`, `-Dcutline.cores=2` and four cores, unless th
 
 | seed | on | arguments of `promise_check.py` | result |
 | --- | --- | --- | --- |
-| 9101 | a13ffeaa | `--faults metadata-loss --seconds 10 --load .12 --beside schema`, and ten faults that it did not reach | A client deleted an index before the given-up nodes were back, so they [waited for `rejoin`](../docs/failures.md#two-histories), which the fault did not run. It was stopped unjudged. On 5c35375c the fault runs that command, and said ok by itself |
+| 9101 | a13ffeaa | `--faults metadata-loss --seconds 10 --load .12 --beside schema`, and ten faults that it did not reach | A client deleted an index before the given-up nodes were back, so they [waited for `rejoin`](../docs/operating/failures.md#two-histories), which the fault did not run. It was stopped unjudged. On 5c35375c the fault runs that command, and said ok by itself |
 | 9102 | a13ffeaa | `--faults full-disks,old-disk,power-all-lagging,clocks,pause-all,hung-disk@leader,thin,sigterm-all,births,forgotten,replicas --seconds 10 --load .12 --beside schema` | ok, with 46,627 acknowledged writes and 6,446 answers |
 | 9105 | a13ffeaa | `--nodes 5 --heap 768m --faults kill@assembler,power-all,partition@assembler,woken,struck-drain --seconds 8 --load .06 --beside schema` | **P4**: 1.8 s. 37,838 writes and 4,967 answers. ba9da66c was dealt only the first fault, and had 1.0 s |
 | 9118 | 5c35375c | `--nodes 18 --heap 512m --faults kill@assembler,partition@assembler,power-all --seconds 8 --load .03`, untrained, with `cutline.cores=1`, on eight cores and later twelve | **P4**: 5.2 s. **Q9**: 17 queries refused while healthy. **P6**: beside the kill, a cut of 15.8 s and 13 failed queries. Beside the partition the oldest was 2.6 s. 58,862 writes and 7,262 answers |
@@ -385,7 +385,7 @@ Each with `--cache both --beside transactions,schema`, though that was not noted
 
 ## What runs at f5f98ea showed
 
-14 runs of `repro/promise_check.py` on 3 and 5 nodes, with 82 faults, 694,988 acknowledged writes, 104,710 `GET`s and 108,817 answers, and one run of its staged stories. Packets and
+14 runs of `repro/checks/promise_check.py` on 3 and 5 nodes, with 82 faults, 694,988 acknowledged writes, 104,710 `GET`s and 108,817 answers, and one run of its staged stories. Packets and
 unsynced writes were really lost. Each cluster shared 4 to 8 cores with its clients, so results that are only about time may be the machine's. The judge caught 22 of 22 doctored records, and both planted bugs that were tried.
 
 | id | result |
@@ -687,11 +687,11 @@ They were dealt again as the fixes came, on the same busy machine. These are sin
 | new | On a node with 290 million documents, the first joins [wait four minutes](../docs/capacity.md) for the join index. A node that restarts there answers its own clients seconds late at first. | none |
 | new | Nodes of five or six cores with real-size shards have been [overloaded after a restart](an-eighth-with-replicas.md#still-open), while join indices were built and renumbered. The cause is not established. | none |
 | | **Promises 4, 6, 8 and 9** | |
-| 42 | On cores so short that nodes pause for a second, a cut beside a node that loses packets has aged 5.5 s. | [lossy_node_stalls_cuts](../repro/lossy_node_stalls_cuts.py) |
-| 43 | On busy cores a flood of rewrites has been served at 80% of the lasting rate. A flood of bulks was once served at a fifth of it (seed 802 of [`promise_check.py`](promise-runs.md)), and no cause was found. On cold nodes with under a core each, a flood of new connections or of queries can wait 10 s for answers. | [long_flood](../repro/long_flood.py), [flood_of_new_connections](../repro/flood_of_new_connections.py), seed 230 of `bin/cutline check` |
-| 44, 59 | Nodes answer seconds late after a first load, and may after a restart. The compiler does not give way to queries, so near capacity a node that catches up can get some refused. Six cold nodes on eight cores still broke promise 6 170 times in the last whole run of seed 302: they refused queries after a kill, and their cuts aged 3 s while they were healthy. After a restart of all nodes, a fifth of the joins once had no answer in 10 s. | [cold_nodes_refuse_queries](../repro/cold_nodes_refuse_queries.py), seed 43 of [`promise_check.py`](../repro/promises.md), seed 302 of `bin/cutline check`, [returning_node_slows_the_others](../repro/returning_node_slows_the_others.py), `RecoveryBacklogTest.expectedToFail…` |
+| 42 | On cores so short that nodes pause for a second, a cut beside a node that loses packets has aged 5.5 s. | [lossy_node_stalls_cuts](../repro/open/lossy_node_stalls_cuts.py) |
+| 43 | On busy cores a flood of rewrites has been served at 80% of the lasting rate. A flood of bulks was once served at a fifth of it (seed 802 of [`promise_check.py`](promise-runs.md)), and no cause was found. On cold nodes with under a core each, a flood of new connections or of queries can wait 10 s for answers. | [long_flood](../repro/open/long_flood.py), [flood_of_new_connections](../repro/open/flood_of_new_connections.py), seed 230 of `bin/cutline check` |
+| 44, 59 | Nodes answer seconds late after a first load, and may after a restart. The compiler does not give way to queries, so near capacity a node that catches up can get some refused. Six cold nodes on eight cores still broke promise 6 170 times in the last whole run of seed 302: they refused queries after a kill, and their cuts aged 3 s while they were healthy. After a restart of all nodes, a fifth of the joins once had no answer in 10 s. | [cold_nodes_refuse_queries](../repro/open/cold_nodes_refuse_queries.py), seed 43 of [`promise_check.py`](../repro/promises.md), seed 302 of `bin/cutline check`, [returning_node_slows_the_others](../repro/open/returning_node_slows_the_others.py), `RecoveryBacklogTest.expectedToFail…` |
 | 46 | With two sites more than about 570 ms apart in simulation, or less with jitter, the one without the assembler gets cuts over 1.5 s old. If the metadata's remaining voters are 250 ms apart, an assembler whose machine falls silent may leave cuts over 5 s old. One whose process dies does not. | `DistantSitesTest.expectedToFail…` |
-| 49 | 1,000 processes never opened an index of 480 groups. Four causes are fixed. [256 machines](256-nodes.md) open it in 17 s, and 1,000 [simulated nodes](thousand-simulated.md) in half a minute, but 1,000 real ones have not been run again. | [many_nodes_never_open_index](../repro/many_nodes_never_open_index.py) |
+| 49 | 1,000 processes never opened an index of 480 groups. Four causes are fixed. [256 machines](256-nodes.md) open it in 17 s, and 1,000 [simulated nodes](thousand-simulated.md) in half a minute, but 1,000 real ones have not been run again. | [many_nodes_never_open_index](../repro/open/many_nodes_never_open_index.py) |
 | new | [18 cold nodes on six cores](starved-nodes.md) get cuts up to 30 s old in their first half minute of load, and a kill then stalls writes for 10 s. On three cores, floods miss promise 9 narrowly. | seeds 10118 and 10104 of [`promise_check.py`](promise-runs.md) |
 | new | Promise 4 is missed on busy cores: the p99 of `age_ms` has been 1.9 s while leads were [handed back](bugs/leads-handed-back.md) to a cold node, and 3.4 s with five nodes saturating four cores. On cores shared with other work, a pause has stalled five nodes' writes for 18 s. | `HandOverTest.expectedToFail…`, seeds 22, 404, 502 and 11105 of [`promise_check.py`](../repro/promises.md) |
 

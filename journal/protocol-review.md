@@ -357,7 +357,7 @@ A leader that vouches for every instant before its election fails `TimelineTest`
 
 **Answers.** About 3,100 random queries gave PostgreSQL's answers on three nodes, over tables of up to 300,000 rows, so that the thresholds were the real ones. They had stars of all kinds of join, semi and anti joins on hot keys,
 range and OR joins, deep offsets and many groups, with NULLs, repeated keys, the least and greatest integers, negative zero and an empty table. Half were read at an old cut while rows were replaced and deleted, and twice a node was killed.
-Some runs forced projections, keys as numbers, relays and spills. Eight more differed through the comparison's own fault: five by [the rule on time zones](../docs/sql.md#time-zones), and three were asked while the two databases were being changed, and agreed afterwards.
+Some runs forced projections, keys as numbers, relays and spills. Eight more differed through the comparison's own fault: five by [the rule on time zones](../docs/reference/sql.md#time-zones), and three were asked while the two databases were being changed, and agreed afterwards.
 An earlier run was thrown away, as PostgreSQL's column had the wrong type. Of 70 queries written by hand, one was refused for an infinite time, and in one a join's order avoided a division by zero that PostgreSQL met.
 
 **Roles** were only read, and no way round a right was seen. A query that has once run to its end can become a view, whose upkeep is not under the role's `query_memory`. Preparing a statement does not count as a concurrent query.

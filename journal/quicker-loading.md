@@ -38,7 +38,7 @@ The parts are from those two runs' profiles, in CPU-µs a document.
 | a draft's keywords are written without Lucene's map of ordinals | 0.82 | 0.58 |
 | a repeated shape is kept and looked up once, and texts skip the merge's iterators | 0.82 | 0.67 |
 
-`repro/time_loading.py`, untrained, on ten cores of a machine that ran only that and [the steady writes](cheaper-writes.md#measured-again). The builds took turns, and the host held up the very first run.
+`repro/checks/time_loading.py`, untrained, on ten cores of a machine that ran only that and [the steady writes](cheaper-writes.md#measured-again). The builds took turns, and the host held up the very first run.
 
 | | 10d010e9 | cf0c4b70 |
 | --- | --- | --- |

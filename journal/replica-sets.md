@@ -97,7 +97,7 @@ queries, and no write or election waits for them. So more replicas give more que
 below 2 it needs `?force=true`. When it is raised from 0 among three or more nodes, writes wait until the second replica is filled.
 
 OpenSearch's settings for its own storage, caches and searches (`codec`, `translog.*`, `max_result_window` and the like) are accepted and not kept.
-`routing` is refused: an id is unique in its index and alone decides the shard, so put a tenant's name into the id. Writing to an index creates it only if [a template](../docs/feeds.md) matches.
+`routing` is refused: an id is unique in its index and alone decides the shard, so put a tenant's name into the id. Writing to an index creates it only if [a template](../docs/guides/feeds.md) matches.
 
 Once `DELETE /{index}` has answered 200, no node takes a write to that index or begins an answer from it. That takes about a second,
 or 10 s if a node has just gone silent. If nodes out of reach hold a majority of some shard's replicas, it answers 503 after 20 s and names them.

@@ -4,7 +4,7 @@
 
 With 900 analysts, rights were set one user at a time, any user could `SET statement_timeout = 0`, and nothing recorded who had done what. Prometheus
 needed the right to read every index, no metric covered health, disk or failed queries, and `promtool check metrics` refused the page.
-[security.md](../docs/security.md) and [operations.md](../docs/operations.md) say what there is now. The rejected options below were weighed and not built.
+[security.md](../docs/operating/security.md) and [operations.md](../docs/operating/operations.md) say what there is now. The rejected options below were weighed and not built.
 
 ## Limits
 

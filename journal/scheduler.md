@@ -138,7 +138,7 @@ All query work on a node shares `cutline.cores` cores, in slices of 5 ms. Work t
 a quarter as many threads as there are cores, and upkeep gets what is idle. On a full node merges and checkpoints wait for up to 60 s. A query that waits, for another node or for its client, has no core and no thread of the operating system.
 
 Each node lets in as many queries as keep the workers' queues for a core at a few milliseconds. The rest wait at the door, without a cut or memory, and are
-refused (SQLSTATE 53000, HTTP 429) if they have not begun within the session's [`cutline.max_queue_wait`](../docs/sql.md), or at once if the queue is
+refused (SQLSTATE 53000, HTTP 429) if they have not begun within the session's [`cutline.max_queue_wait`](../docs/reference/sql.md), or at once if the queue is
 clearly longer than that. Queries that usually run for over 250 ms, or take over 200 ms of CPU, have a queue of their own, and those that cost less than half as much as the ones ahead of them may pass.
 The first time that queries queue on a node that has just started, it begins them late and does not refuse them: for 10 s, and then until the queue has emptied, unless it is many seconds behind.
 It does the same after an outage in which more than eight of its queries were stuck for over 2 s.

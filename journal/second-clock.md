@@ -1,6 +1,6 @@
 # A second clock
 
-**How it showed.** A hypervisor may stop all of a paused guest's clocks ([bug 15b](bugs/15b-suspended-machine.md)). We staged that for one node of three, with requests waiting in its sockets (`repro/stopped_clocks_hide_writes.py`).
+**How it showed.** A hypervisor may stop all of a paused guest's clocks ([bug 15b](bugs/15b-suspended-machine.md)). We staged that for one node of three, with requests waiting in its sockets (`repro/fixed/stopped_clocks_hide_writes.py`).
 On waking, 8 of 8 queries lacked a write that was older than their `age_ms`. After an `accept-data-loss` had waited out its lease, its only replica acknowledged 8 of 8 writes, which were lost. Now none does either.
 
 **Options.** Asking a quorum, or the assembler, before each query would stop queries in every failover. The wall clock alone may stop too. But any one peer will do, if it was heard before the stop and is asked after the query began.
@@ -24,7 +24,7 @@ On waking, 8 of 8 queries lacked a write that was older than their `age_ms`. Aft
 Two at once was built first, so that a dead peer would cost nothing. One is cheaper, and a dead peer then costs the queries of one probe some 5 ms. Look-ups with remote tasks showed no cost, within a spread of 3,500 to 8,800 a second, and in
 `SecondClockTest` they send no probes. A node whose every peer is distant pays that round trip on each local query, and on each login, and each request through an alias or to an only replica. That was not measured.
 
-**Two holes,** which `repro/stopped_clocks_in_every_feature.py` found at 10d010e9. Nine of its 24 answers were as of before a pause of 30 s.
+**Two holes,** which `repro/fixed/stopped_clocks_in_every_feature.py` found at 10d010e9. Nine of its 24 answers were as of before a pause of 30 s.
 - "Begins again" kept the cut of a `REPEATABLE READ` transaction, even where that very statement had just taken it. So the transaction read a cut far past `max_staleness`, through old aliases and views. A unit test asserted just that.
   The statement that takes such a cut now waits for the reply before it starts, which costs each such transaction one round trip. That was not timed.
 - A search whose pattern matched no index ran no statement, so nothing checked it. It found no hits and deleted nothing, even with `freshness=latest`. A lease does not promise news of an index, so a peer's clock would not have been enough. It asks the metadata's leader, as an unknown name does.

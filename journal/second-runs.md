@@ -2,7 +2,7 @@
 
 ## The problem
 
-A subquery becomes a join, which computes it for more rows than reach it. [Many rounds of guards](bugs/14-guarded-subqueries.md) left eleven statements of `repro/subqueries_past_their_guards.py` failing where PostgreSQL gives rows.
+A subquery becomes a join, which computes it for more rows than reach it. [Many rounds of guards](bugs/14-guarded-subqueries.md) left eleven statements of `repro/guards/subqueries_past_their_guards.py` failing where PostgreSQL gives rows.
 The last of them had to be undone: to guard against overflow made products of ordinary joins. Every guard is paid for by the statements that would not have failed.
 
 ## The options

@@ -3,7 +3,7 @@
 ## The problem
 
 Anyone who could reach a port could do anything, and a node only warned of it. Loopback was no safer against a browser: the HTTP port
-read JSON whatever its content type, and answered to any `Host`. [docs/security.md](../docs/security.md) says what there is now.
+read JSON whatever its content type, and answered to any `Host`. [docs/operating/security.md](../docs/operating/security.md) says what there is now.
 The rejected options below were weighed and not built.
 
 ## Decisions

@@ -126,7 +126,7 @@ With the default three replicas:
 | It holds a shard's only replica, and returns at another address | After SIGTERM, while the metadata had a leader, the replica opens. Otherwise the disk may be a copy that lacks later writes, so it stays closed and red. So does one at the same address that is behind its last clean stop. A cluster of one is exempt. | Start the original at its address, or run `accept-data-loss`, which keeps all that is on this disk. A host name in `--advertise` can stay when the machine's address changes. |
 | Old disks take the metadata back | Every node stores the newest state. If one has a state that the metadata lacks, that serves nobody, and health is red. After a power cut the metadata waits up to 4.5 s to hear from the nodes that were up, and longer among over 250. | Start every node, and run `accept-metadata-loss`. If clients have changed both sides, the side of the node that you ask is kept. |
 | Two replicas of a group are lost or damaged | The third may have lagged, so the group stays red, and damaged files stay where they are. | Put a disk back, or see below. |
-| Every voter that had some write returns with an old disk | If a cut or a learner has held that write, the index [has lost writes](../docs/failures.md#lost-writes-and-damaged-files). It is red, and serves nothing. | Put the right disks back if you have them. Then run `accept-data-loss`. |
+| Every voter that had some write returns with an old disk | If a cut or a learner has held that write, the index [has lost writes](../docs/operating/failures.md#lost-writes-and-damaged-files). It is red, and serves nothing. | Put the right disks back if you have them. Then run `accept-data-loss`. |
 | A node's clocks stop while it is paused, or its wall clock steps forward | The time that another clock has counted is added to its cuts' ages, and taken off its leases. Requests wait until those are renewed. A node that reaches no other for 4 s refuses SQL on indices, unless it is alone in its cluster. | Nothing. |
 | Every node loses power | A group resumes when **all** its replicas are back, as no disk can prove that it is not an old one. | Start every node. |
 | A node fails while an index is being created | Its groups are placed on other nodes, 20 s later if many nodes have fallen silent. But if the leader of the metadata has restarted since the creation, it cannot rule out that they once took writes. The index then stays red until every listed node has been heard from. | Bring the node back, delete the index, or see below. |

@@ -34,7 +34,7 @@ Files are cut into pieces of 8 MB. That does without multipart uploads and their
 
 ## Losing power
 
-`repro/snapshot_power.py` gives the repository a disk of its own, and cuts the power of that and of all nodes as soon as the files show that a step has begun. The earlier checks had kept the repository in memory.
+`repro/checks/snapshot_power.py` gives the repository a disk of its own, and cuts the power of that and of all nodes as soon as the files show that a step has begun. The earlier checks had kept the repository in memory.
 Its first run found that a deletion was never synced, so a snapshot came back after its `DELETE` had been acknowledged. The simulation's store had no such state to lose.
 
 `bin/cutline check --beside snapshots` judges restores by the history of the probes. With a client on each node, restores kept health red, and each recovery took up to two minutes. So it has one.
@@ -60,7 +60,7 @@ The script counted each restore three times in these runs, so its rates are divi
 
 ## The runs beside the benchmark
 
-`repro/snapshot_timing.py` copies everything again and again beside [the benchmark's](../docs/benchmark.md) 300 joins and 20,000 writes a second. These are three runs on `slice` (1.6 GB), with four nodes of six cores on one AMD EPYC.
+`repro/checks/snapshot_timing.py` copies everything again and again beside [the benchmark's](../docs/internals/benchmark.md) 300 joins and 20,000 writes a second. These are three runs on `slice` (1.6 GB), with four nodes of six cores on one AMD EPYC.
 The nodes and the repository, a folder, shared one disk. The answers were not checked.
 
 | | MB/s for each node | joins' p99, ms |

@@ -13,7 +13,7 @@ pace a fragment hashed class names. All use tags now, and Error Prone's `EnumOrd
 
 ## What we do
 
-[How to make a change](../docs/encoding.md) is in the docs. In short:
+[How to make a change](../docs/internals/encoding.md) is in the docs. In short:
 
 - Each constant and case has a `@Tag`. An unknown tag is an error that names the type and the tag.
 - A record's original fields stay positional, after one byte that counts them. Fields that it gains are tagged, carry their length, and are left out
@@ -21,7 +21,7 @@ pace a fragment hashed class names. All use tags now, and Error Prone's `EnumOrd
 - **An older reader refuses an added field unless its writer marked it skippable.** Protocol Buffers skips every unknown field. But a node that skipped a
   fragment's time zone, or a write's condition, would give a wrong answer without a word, which is the fault that we are mending. As an empty field
   is not written, two builds still work together until someone uses the new feature.
-- A test compares every encoded type with `docs/schema.txt`. It finds the types by reading the bytecode for class literals that reach `Codec.of`,
+- A test compares every encoded type with `docs/internals/schema.txt`. It finds the types by reading the bytecode for class literals that reach `Codec.of`,
   since a list kept by hand is one more thing to forget.
 - The wire and disk versions are 4. The `Hello` and `Refused` frames keep their old bytes by hand-written codecs. With the new record header, the
   older build could not have read the version, and would have hung up without a reason.

@@ -8,7 +8,7 @@ Without the queries that met it, **50 joins a second** did, and the cluster was 
 ## The run
 
 Each virtual machine had 32 GB and held six shards of orders, with one replica. Sixteen also held the suppliers, eight the 20 million buyers, and twenty took queries. Every figure is from
-[one run](../results/full-size.txt) of [the script](../docs/benchmark.md#full-size), on the engine of 2b570f3, whose `cluster` module and collector flags differ from today's. Such machines differ in speed by up to a factor of two, and other tenants took up to 2.5 of one's 8 cores.
+[one run](../results/full-size.txt) of [the script](../docs/internals/benchmark.md#full-size), on the engine of 2b570f3, whose `cluster` module and collector flags differ from today's. Such machines differ in speed by up to a factor of two, and other tenants took up to 2.5 of one's 8 cores.
 
 | | |
 | --- | --- |

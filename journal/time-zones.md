@@ -66,7 +66,7 @@ tests in those classes failed. With it they found no difference from PostgreSQL 
 ## The special rules were wrong
 
 **How it showed.** `date_trunc('month', at) = date_trunc('month', now())` found no rows in Berlin. The field was truncated in UTC and `now()` in the session's zone, so the two
-never met. pgjdbc always sends its zone, so every Java program outside UTC got 0 for "this month's orders". `repro/this_month_is_empty_outside_utc.py` shows it.
+never met. pgjdbc always sends its zone, so every Java program outside UTC got 0 for "this month's orders". `repro/guards/this_month_is_empty_outside_utc.py` shows it.
 
 **Why no test saw it.** `TimeZonesTest` rewrote each use of a field for PostgreSQL, to `at AT TIME ZONE 'UTC'`. It checked that the rules were kept, and could not tell that they were bad.
 The random joins ran only in UTC.
@@ -106,5 +106,5 @@ The last looked up the zone's offset twice for each row. It does so once since, 
 
 ## The newer features
 
-`repro/days_outside_utc_in_every_feature.py` counts the documents of local days, weeks and months in eight zones, against Python's `zoneinfo`. SQL was right everywhere: in joins, views, nested tables and late fields, at a named cut and after a restore.
+`repro/fixed/days_outside_utc_in_every_feature.py` counts the documents of local days, weeks and months in eight zones, against Python's `zoneinfo`. SQL was right everywhere: in joins, views, nested tables and late fields, at a named cut and after a restore.
 A search's `lte` or `gt` of a day was off where the clocks skip midnight, as in Santiago: 192 documents for 184. It added a day to the day's start, which there is 01:00. It takes the next day's start (`DateTextTest`).

@@ -30,7 +30,7 @@ We first thought it enough that all had the build, [but a node could still go ba
 
 **A build that is too new.** By its code, 10d010e9 stamps a folder even if its peers are of ba9da66c and refuse it, which leaves no way back. A node on an unstamped folder now opens nothing while a seed refuses its version, unless it has met a peer of its own build.
 
-**What was run.** `repro/rolling_upgrade.py`: four nodes on three cores, about 100 writes and 14 queries a second, with losses of power, kills and a way back. Each seed had one whole run.
+**What was run.** `repro/checks/rolling_upgrade.py`: four nodes on three cores, about 100 writes and 14 queries a second, with losses of power, kills and a way back. Each seed had one whole run.
 The last two force the join index, and the last three also cut `finish-upgrade` short. No answer was wrong, no write was lost, and no query to a sound node failed.
 
 | seed | from, to | writes, answers | longest stall of writes, oldest cut | verdict |

@@ -119,7 +119,7 @@ bin/cutline admin accept-metadata-loss --http HOST:9240
 bin/cutline admin accept-data-loss INDEX --http HOST:9240
 ```
 
-The first command lets the metadata go on with the voters that are up, from the newest state that any node in reach has stored. So start every node that you can first. An index or a field that none of them knows is forgotten, and an index whose deletion they all missed comes back without its data. **It [suspends](../docs/security.md#after-a-loss-of-metadata) every role, and every user but the first,** which takes 63 s in a secured cluster. The shards keep a forgotten field and go on checking writes against it, so it can
+The first command lets the metadata go on with the voters that are up, from the newest state that any node in reach has stored. So start every node that you can first. An index or a field that none of them knows is forgotten, and an index whose deletion they all missed comes back without its data. **It [suspends](../docs/operating/security.md#after-a-loss-of-metadata) every role, and every user but the first,** which takes 63 s in a secured cluster. The shards keep a forgotten field and go on checking writes against it, so it can
 be added again only with its old type. So adding a field needs a leader in each of the index's groups. The second
 does the same for an index's leaderless groups, where learners make up for lost voters, and **a group with no replica up starts empty**. Cuts from before are then void for
 that index. Either answers 409 if what it saw went out of date before it could act: look at the health again before you repeat it. Nodes that return later drop what they held of those groups and are refilled. Each group of the index holds an election, and its `_primary_term` jumps by about a million or more, so no condition on a lost version is met.
@@ -133,4 +133,4 @@ After an answer of "may still take effect", or none, look at the health once the
 A replica that the cluster goes on without, and that may be the only copy of some writes, is not deleted: one that the metadata has forgotten, a damaged one, or one whose log is longer than its group's. It is moved to `forgotten/` in its data folder, with a warning in the log, and is yours to remove.
 A node keeps an empty file in `left/` for each group that was moved from it or replaced. If the metadata goes back to before that group started, the index stays red until `accept-data-loss`, and does not open empty.
 
-A [deletion](../docs/documents.md#indices) that waits for lost nodes keeps health yellow, and is named among its problems. It finishes by itself when their write leases have lapsed. `accept-data-loss` on that index only waits for that.
+A [deletion](../docs/reference/documents.md#indices) that waits for lost nodes keeps health yellow, and is named among its problems. It finishes by itself when their write leases have lapsed. `accept-data-loss` on that index only waits for that.

@@ -9,12 +9,12 @@
   </parent>
 
   <artifactId>cutline-net</artifactId>
-  <description>Transport, relays, peers' health, and the state of the cluster that they go by.</description>
+  <description>Transport, relays and peers' health.</description>
 
   <dependencies>
     <dependency>
       <groupId>io.cutline</groupId>
-      <artifactId>cutline-core</artifactId>
+      <artifactId>cutline-metadata</artifactId>
     </dependency>
     <dependency>
       <groupId>io.netty</groupId>

@@ -14,6 +14,10 @@
   <dependencies>
     <dependency>
       <groupId>io.cutline</groupId>
+      <artifactId>cutline-joinindex</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.cutline</groupId>
       <artifactId>cutline-snapshot</artifactId>
     </dependency>
     <dependency>

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Times the first seconds of traffic after a load, and after a restart of all nodes. See docs/benchmark.md.
+# Times the first seconds of traffic after a load, and after a restart of all nodes. See docs/internals/benchmark.md.
 #
 #   harness/scripts/cold-start.sh [rides|helpdesk|bank] [options of bench]
 set -euo pipefail

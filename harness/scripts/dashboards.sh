@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs one of the dashboard workloads on Cutline or on PostgreSQL, and ends with a short summary. See docs/benchmark.md.
+# Runs one of the dashboard workloads on Cutline or on PostgreSQL, and ends with a short summary. See docs/internals/benchmark.md.
 #
 # Usage: dashboards.sh WORKLOAD cutline|postgres [standard|shard] [more options of `bin/cutline bench WORKLOAD`]
 #

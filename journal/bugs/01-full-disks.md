@@ -3,7 +3,7 @@
 Found by the outside check of f5f98ea.
 
 **How it showed.** With one node down, the other two disks filled and an election followed. When there was room again, 100 of 200 acknowledged
-documents were gone. With three full disks the cluster stayed red for good. `repro/full_disks_lose_acknowledged_writes.py` stages both.
+documents were gone. With three full disks the cluster stayed red for good. `repro/fixed/full_disks_lose_acknowledged_writes.py` stages both.
 
 **The cause** had two parts. When Ratis cannot write its term and vote, it still renames the empty draft over `raft-meta`, and we took that for a damaged
 replica. And a damaged replica gave way as soon as any peer was intact, however far behind that peer was.

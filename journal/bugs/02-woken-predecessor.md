@@ -5,7 +5,7 @@
 Found by the outside check of f5f98ea.
 
 **How it showed.** A node hung, and a new machine took its name. The old one woke during a partition, beside one of the two other
-voters. Both sides had a majority and acknowledged writes to one shard, and one side's were lost (`repro/woken_predecessor_splits_brain.py`).
+voters. Both sides had a majority and acknowledged writes to one shard, and one side's were lost (`repro/fixed/woken_predecessor_splits_brain.py`).
 
 **The cause.** A voter was only its name. Every append named the receiver's [nonce](../doubtful-disk.md), but a leader took the word of any
 replica that showed another nonce and called itself trusted. Votes and term checks named no nonce at all.
@@ -30,7 +30,7 @@ Nothing stored has changed. Nodes from before this fix cannot read the new field
 (`OlderBuildTest`). An upgrade stops every node.
 
 **What is left.** A group's only voter that wakes *and reaches nobody* still acknowledges writes, which a replacement on a copy of its disk lacks
-(`repro/woken_predecessor_of_only_replica.py cut-off`, expected to fail). It sees just what it would if the other nodes had died, and must then go on. Nor can the
+(`repro/fixed/woken_predecessor_of_only_replica.py cut-off`, expected to fail). It sees just what it would if the other nodes had died, and must then go on. Nor can the
 replacement hold back, since it looks like the same disk at a new address. Two processes that advertise one address are not told apart either; that was not staged.
 
 **Attacked.** Someone who had not written the fix broke it in two ways, and both are mended.
@@ -38,7 +38,7 @@ replacement hold back, since it looks like the same disk at a new address. Two p
 - *A removed voter's seat was forgotten.* A leader told only of its present voters. A follower whose log still named the replaced node lost that seat with the next heartbeat,
   and then made a second majority with the predecessor, on real Ratis. Seats now stay, also those of learners. `PredecessorTest.itMakesNoMajorityWithAVoterThatMissedItsRemoval` failed before.
 - *A group with one voter.* With its replacement on a copy of the disk, the woken node acknowledged 7 writes of 7 in a healthy network, and all were lost
-  (`repro/woken_predecessor_of_only_replica.py`). Now a node that has stalled for 2.5 s doubts its `NameClaim`. An only
+  (`repro/fixed/woken_predecessor_of_only_replica.py`). Now a node that has stalled for 2.5 s doubts its `NameClaim`. An only
   voter holds its answers until a leader of the metadata, confirmed since, has let it have its name, and gives none while the name is taken. The script then had none acknowledged.
   `OnlyVoterTest.aNodeThatWasReplaced…` fails without it. After such a stall those answers wait for a poll or two, or some 4 to 5 s if the metadata is away.
 

@@ -3,7 +3,7 @@
 Found by the outside check of f5f98ea.
 
 **How it showed.** `accept-data-loss`, run just after a node had come back, emptied groups whose files were intact: 10,061 of 30,000
-documents in `repro/accept_data_loss_empties_intact_index.py`.
+documents in `repro/fixed/accept_data_loss_empties_intact_index.py`.
 
 **Cause.** Only a replica that was both intact and open counted as a survivor, and everything else counted as lost. That took in a replica
 that was still opening, one that could not open on a full disk, and every replica of a node that was up and missed the survey's 2 s.

@@ -3,7 +3,7 @@
 Found by the outside check of f5f98ea.
 
 **How it showed.** A cluster grew from one seed. That seed started first after a power cut, with a disk from its time alone. It answered from the old
-data, and what it acknowledged was dropped when the others returned (`repro/sole_seed_old_disk_loses_writes.py`).
+data, and what it acknowledged was dropped when the others returned (`repro/fixed/sole_seed_old_disk_loses_writes.py`).
 
 **The cause.** Such a node has the same disk, flags and silent network as a cluster of one that is restarting, and that must go on. So it cannot be
 mended at the restart. Something outside the data folder must have changed by then, and all that a node has outside it is its flags.

@@ -3,7 +3,7 @@
 Found by the outside check of f5f98ea.
 
 **How it showed.** One byte was changed in the newest log file of an only replica. It started green, with 10 of its 200 acknowledged documents, and
-gave their numbers out again (`repro/flipped_log_byte_drops_acknowledged_writes.py`).
+gave their numbers out again (`repro/fixed/flipped_log_byte_drops_acknowledged_writes.py`).
 
 **The cause.** Any flaw in the last file was taken for a tail that a power cut had torn, and the file was cut there.
 

@@ -2,7 +2,7 @@
 
 Found by the outside check of f5f98ea.
 
-**How it showed.** `repro/load_alters_or_drops_rows.py`. `1234567890123456789.00` in a `long` became `…800`, a fraction was rounded into a
+**How it showed.** `repro/fixed/load_alters_or_drops_rows.py`. `1234567890123456789.00` in a `long` became `…800`, a fraction was rounded into a
 `long`, and the NULL rows of a one-column CSV file vanished. With `--id`, a row that differed from another in its 16th digit counted as there
 already. The exit code was 0 each time.
 

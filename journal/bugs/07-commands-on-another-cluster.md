@@ -2,7 +2,7 @@
 
 Found by the outside check of f5f98ea.
 
-**How it showed.** `repro/commands_act_on_another_cluster.py`. `backup --http production` saved the rows of whichever cluster `--sql` named, by default
+**How it showed.** `repro/fixed/commands_act_on_another_cluster.py`. `backup --http production` saved the rows of whichever cluster `--sql` named, by default
 the local one. `cluster stop` and `start-node` on a copy of a cluster's folder stopped the original, or ran on its data. `node --data` on somebody's folder
 deleted what was called `trash`, `spill` or `queries` there.
 

@@ -14,7 +14,7 @@ such a deletion, and then the loss of two machines would keep a name taken for g
 So the plain deletion waits, and only the operator's word that the nodes are gone for good ends that wait. `forget-node` is the same word. If it is untrue, writes are lost to
 an index that the operator has deleted, through an override that says it loses data. [Deleting an index](../deleting-an-index.md#the-way-out) has the rest.
 
-**Attacked.** Someone else looked for a fix, and found none either. `repro/cut_off_node_writes_to_deleted_index.py` shows the bug, and is expected to fail.
+**Attacked.** Someone else looked for a fix, and found none either. `repro/fixed/cut_off_node_writes_to_deleted_index.py` shows the bug, and is expected to fail.
 
 We thought again, and the writes cannot be stopped. But they need not vanish in silence. A forced deletion, or one whose node is forgotten, is now struck from the metadata's list of deleted indices. A node that returns after all then
 moves its replicas to `forgotten/`, with a warning, as it does for any index that it cannot account for. `DeletionTest.anOperatorEndsTheWait…` failed without that. So a deleted index's files may stay there until an operator removes them.
@@ -22,7 +22,7 @@ moves its replicas to `forgotten/`, with a warning, as it does for any index tha
 ## A replaced node
 
 **How it showed.** This needed no override. A node hung, another was cut off, and a new machine took the first one's name. It said that it had closed the index, and the deletion ended. The old one then woke beside the node that was
-cut off, and the two acknowledged writes (`repro/replaced_node_writes_to_deleted_index.py`).
+cut off, and the two acknowledged writes (`repro/fixed/replaced_node_writes_to_deleted_index.py`).
 
 **The cause.** The metadata took a name's word for every process that has had it. Only a group's admission [unseats a predecessor](02-woken-predecessor.md), and that group had no quorum to give it.
 

@@ -3,7 +3,7 @@
 Found by the outside check of f5f98ea.
 
 **How it showed.** On a healthy cluster with no writes, one query gave now the right answer and now a wrong one:
-`repro/subquery_misses_rows_of_its_own_input.py` has five forms. A `WITH` query with a `LIMIT` was not `IN` itself, say.
+`repro/fixed/subquery_misses_rows_of_its_own_input.py` has five forms. A `WITH` query with a `LIMIT` was not `IN` itself, say.
 
 **Cause.** Unnesting uses an input more than once, and some inputs depend on the order in which the shards' rows arrive. The planner
 ran such an input only once if it was the same node of the tree and was a `LIMIT` or a sum of doubles. That missed five ways.

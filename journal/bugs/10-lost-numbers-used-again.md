@@ -3,7 +3,7 @@
 Found by the outside check of f5f98ea.
 
 **How it showed.** An index without replicas got an old disk back while clients were retrying their writes. SQL should have failed with "has lost
-writes". It answered, and views gave other rows than a fresh run at the same cut (`repro/unnoticed_loss_gives_wrong_answers.py`).
+writes". It answered, and views gave other rows than a fresh run at the same cut (`repro/fixed/unnoticed_loss_gives_wrong_answers.py`).
 
 **Cause.** The assembler compared a leader's newest sequence numbers with the last cut's. New writes took the lost numbers before it first
 asked. Raft's term and index would not have told either: a lone replica that starts twice from one disk leads in the same term twice.
@@ -22,12 +22,12 @@ checks the lineage across restarts. The cut simulation now carries lineages, so 
 restart, a lone replica serves queries only from the first cut on, and not at all while another group of its index has no leader.
 
 **Attacked.** Someone else gave two of three voters old disks, and paused the metadata so that no verdict came. The third voter, and in another run a learner, answered 1001 at a cut whose sum
-was 11 (`repro/old_disks_serve_an_earlier_cut.py`). By reading, a held cut could be served so after the verdict too. Now every replica waits for a cut from after its process began, and from after any
+was 11 (`repro/fixed/old_disks_serve_an_earlier_cut.py`). By reading, a held cut could be served so after the verdict too. Now every replica waits for a cut from after its process began, and from after any
 recovery election that it lived through. A learner tells those by its voters' new nonces. No replica serves an epoch that has lost writes. The tests are `CutServiceTest.aReplicaThatHasStarted…`, `aNodeThatNeverStopped…` and
 `LearnersTest.aReplicaThatLivedThrough…`. It costs availability: after a recovery election, an index answered again only with its next cut.
 
 A further attack found that this cost is larger for an index with two copies. If one node returns and cannot open one of its groups, the other groups hold recovery elections, and no new cut can come.
-The copies that never stopped then refused held cuts and stale reads, which f5f98ea serves (`repro/held_cut_lost_when_second_copy_half_returns.py`). That is mended below.
+The copies that never stopped then refused held cuts and stale reads, which f5f98ea serves (`repro/fixed/held_cut_lost_when_second_copy_half_returns.py`). That is mended below.
  Five plain pauses, kills and restarts in turn failed no query and lost no held cut, with two copies or three. The script of the old disks stalled where it had taken away three of the
 metadata's five voters, and the cluster was well once the paused ones went on. It now avoids those layouts, and both its forms still show the wrong answer without the fix.
 

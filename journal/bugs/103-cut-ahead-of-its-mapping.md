@@ -1,6 +1,6 @@
 # A node with a new cut and an old mapping deleted what it should have spared
 
-**How it showed.** Two independent tests by a model found it (`repro/sweep_deletes_marked_documents.py`, `repro/sweep_beside_a_slow_disk.py`, `repro/delete_by_query_misses_new_field.py`). Beside a slow disk or link, `_delete_by_query` with `must_not` of a new field deleted 90 of 90 documents that had it.
+**How it showed.** Two independent tests by a model found it (`repro/fixed/sweep_deletes_marked_documents.py`, `repro/fixed/sweep_beside_a_slow_disk.py`, `repro/fixed/delete_by_query_misses_new_field.py`). Beside a slow disk or link, `_delete_by_query` with `must_not` of a new field deleted 90 of 90 documents that had it.
 
 **Cause.** Cuts and states reach a node by different ways. A read fetched a newer state only if it named an alias or a pattern. The cut's version was also only a lower bound, from the assembler's own state, which can lag.
 

@@ -1,6 +1,6 @@
 # Pages at one cut lost the hits of an index
 
-**How it showed.** Two independent tests by a model found it (`repro/pages_lose_a_deleted_index.py`, `repro/pages_and_buckets_lose_hits.py`). An index of `logs-*` was deleted between two pages, which then gave 25 of 40 hits with 200. So did a change of an alias that a pattern matched or took away.
+**How it showed.** Two independent tests by a model found it (`repro/fixed/pages_lose_a_deleted_index.py`, `repro/fixed/pages_and_buckets_lose_hits.py`). An index of `logs-*` was deleted between two pages, which then gave 25 of 40 hits with 200. So did a change of an alias that a pattern matched or took away.
 
 **Cause.** A search compared the present state with itself. A state shows no trace of a name that is gone.
 

@@ -1,6 +1,6 @@
 # A cursor gave the rows of a later cut
 
-**How it showed.** A model's independent test of SQL found it (`repro/cursor_moves_to_a_later_cut.py`, `repro/bound_cursor_reads_a_later_cut.py`). A cursor that was opened at a named cut gave today's rows.
+**How it showed.** A model's independent test of SQL found it (`repro/fixed/cursor_moves_to_a_later_cut.py`, `repro/fixed/bound_cursor_reads_a_later_cut.py`). A cursor that was opened at a named cut gave today's rows.
 
 **Cause.** A query that lost its cut before its first row began again, by the session's settings at that time. A portal made by Bind began only at its first Execute.
 

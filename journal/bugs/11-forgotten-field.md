@@ -3,7 +3,7 @@
 Found by the outside check of f5f98ea.
 
 **How it showed.** After `accept-metadata-loss` had forgotten a field, it was added again in another order or with another type. SQL gave NULL, or
-4.94e-322, for 100 (`repro/forgotten_field_gives_wrong_rows.py`).
+4.94e-322, for 100 (`repro/fixed/forgotten_field_gives_wrong_rows.py`).
 
 **Cause.** A group's log has its own copy of the mapping, which the loss does not touch. A longer mapping from a sender replaced it, and one of the
 same length was ignored. Rows in memory hold their values by position, and stored values are read by name, whatever their type was.

@@ -1,6 +1,6 @@
 # A name had two meanings in one transaction, or at one named cut
 
-**How it showed.** Three independent tests by a model found it (`repro/view_changes_inside_repeatable_read.py`, `repro/transaction_sees_two_meanings.py`, `repro/statements_change_at_a_named_cut.py`). One statement counted 1 and then 2 rows.
+**How it showed.** Three independent tests by a model found it (`repro/fixed/view_changes_inside_repeatable_read.py`, `repro/fixed/transaction_sees_two_meanings.py`, `repro/fixed/statements_change_at_a_named_cut.py`). One statement counted 1 and then 2 rows.
 
 **Cause.** Views were held only together with a cut, and a younger view never. A view could take the name of a held alias or index. At a named cut, a pattern matched today's indices.
 

@@ -2,7 +2,7 @@
 
 Found by the outside check of f5f98ea.
 
-**How it showed.** `repro/request_parts_silently_ignored.py`. `SET LOCAL` and `SET TRANSACTION ISOLATION LEVEL REPEATABLE READ` did nothing for the queries that followed them in one
+**How it showed.** `repro/fixed/request_parts_silently_ignored.py`. `SET LOCAL` and `SET TRANSACTION ISOLATION LEVEL REPEATABLE READ` did nothing for the queries that followed them in one
 message, and a `SET` outlived its message's failure. `"min_cut"` given as a whole cut was no bound. A bulk whose second gzip member was damaged got 200 for its first half.
 
 **Cause.** Outside `BEGIN`, each statement was a transaction of its own, where PostgreSQL makes one of a message, and of all that comes before one Sync. Jackson gives an object's text as the

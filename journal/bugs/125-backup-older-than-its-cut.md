@@ -2,7 +2,7 @@
 
 Found by a model's independent test of backups and snapshots, at fd08bf64.
 
-**How it showed.** `repro/backup_lacks_fields_of_its_documents.py`: a restored index lacked fields of its documents, and `_delete_by_query` deleted what it should have spared.
+**How it showed.** `repro/fixed/backup_lacks_fields_of_its_documents.py`: a restored index lacked fields of its documents, and `_delete_by_query` deleted what it should have spared.
 
 **Cause.** `backup` read mappings, aliases, views and templates before it took its cut, and each index's at another time.
 

@@ -2,7 +2,7 @@
 
 Found by a model's independent test of the outside libraries' edges, at fd08bf64.
 
-**How it showed.** `repro/empty_listing_deletes_all_snapshots.py`: a gateway answered two listings with 200 and a page of its own.
+**How it showed.** `repro/fixed/empty_listing_deletes_all_snapshots.py`: a gateway answered two listings with 200 and a page of its own.
 The sweep saw no snapshot, and left 1 of 24 blobs.
 
 **Cause.** The S3 SDK reads any reply of 200 as a page, and takes a page with no token for the last.

@@ -2,7 +2,7 @@
 
 Found by the outside check of f5f98ea.
 
-**How it showed.** `repro/sql_answers_differ_from_postgres.py` and `repro/admitted_sql_differences.py` list statements that gave
+**How it showed.** `repro/fixed/sql_answers_differ_from_postgres.py` and `repro/fixed/admitted_sql_differences.py` list statements that gave
 other rows than PostgreSQL 15, or an error that blamed a correct statement. Both pass now. Some 200 handwritten statements, and
 random intervals, times and patterns, each sent to both systems, found the siblings that are named below.
 

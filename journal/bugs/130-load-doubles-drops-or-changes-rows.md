@@ -43,7 +43,7 @@ With `--id`, a user who may not query gets no check for an edition that was load
 
 ## Corrected tables that were still doubled
 
-A model's independent test found three (`repro/load_doubles_a_corrected_table.py`, and now `LoadTest.aLargeEditionIsKnownByKeys…`).
+A model's independent test found three (`repro/fixed/load_doubles_a_corrected_table.py`, and now `LoadTest.aLargeEditionIsKnownByKeys…`).
 
 | table | cause | fix |
 | --- | --- | --- |

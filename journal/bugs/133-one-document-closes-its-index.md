@@ -2,7 +2,7 @@
 
 Found by a model's independent test of storage, at fd08bf64.
 
-**How it showed.** `repro/one_document_closes_its_index_for_good.py`: a whole number of 310 digits, in a field with a `scaling_factor`
+**How it showed.** `repro/fixed/one_document_closes_its_index_for_good.py`: a whole number of 310 digits, in a field with a `scaling_factor`
 of 1e-300, failed all three replicas at every opening.
 
 **Cause.** The field's bound was infinite, so infinity reached `new BigDecimal`. Documents are parsed after they are logged, and only our own

@@ -21,5 +21,5 @@ The planted bug `skip-log-on-start` knew old entries by their wall time, and now
 
 ## Jumps of the monotonic clock
 
-A model's independent test ended tombstones with 80 jumps of 25 s in one term (`repro/monotonic_jumps_end_tombstones.py`). A term's times now go by the [`AwakeClock`](231-clock-jump-keeps-a-failed-write-alive.md),
+A model's independent test ended tombstones with 80 jumps of 25 s in one term (`repro/fixed/monotonic_jumps_end_tombstones.py`). A term's times now go by the [`AwakeClock`](231-clock-jump-keeps-a-failed-write-alive.md),
 so tombstones last longer by their leader's pauses. `ResendSimulationTest.theTimesOfEntries…` deals such jumps too.

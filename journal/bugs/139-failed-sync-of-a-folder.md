@@ -2,7 +2,7 @@
 
 Found by a model's independent test of the outside libraries' edges, at fd08bf64.
 
-**How it showed.** `repro/failed_sync_of_a_folder_is_ignored.py`: after EIO and a power cut, an acknowledged snapshot had failed, and a deleted one was back.
+**How it showed.** `repro/fixed/failed_sync_of_a_folder_is_ignored.py`: after EIO and a power cut, an acknowledged snapshot had failed, and a deleted one was back.
 
 **Cause.** Lucene's `IOUtils.fsync` ignores a folder's errors unless assertions are on. Logs, checkpoints, replicas' folders and
 repositories all used it, and so does Lucene's own commit, through `syncMetaData`.

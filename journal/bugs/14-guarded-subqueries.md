@@ -3,7 +3,7 @@
 Found by the outside check of f5f98ea. What is listed as left below was closed later, by [a second run](../second-runs.md).
 
 **How it showed.** `CASE WHEN n <> 0 THEN (SELECT … / n) END` and its relatives raised a division by zero or a bad cast in six settings where
-PostgreSQL gives rows: `repro/guarded_subquery_raises_error.py`.
+PostgreSQL gives rows: `repro/fixed/guarded_subquery_raises_error.py`.
 
 **Cause.** A subquery is joined to all the outer rows, so each guard must be carried to whatever can fail in it. Several were not.
 
@@ -64,7 +64,7 @@ The same check found that `to_regtype('vector')`, which pgvector's clients send,
 **Attacked.** The change of tests was reviewed on real nodes. Each of the seven statements that left `GuardedSubqueriesTest` fails since the undo, and none was there at bcb5404. Their forms in the open script passed before it, and PostgreSQL gives the rows shown.
 The form with `AND` also left `subqueries_behind_far_guards.py`. No other check was weakened, and seven like statements with a plain guard still give rows.
 
-**Left.** The outcome is an error, never other rows. `repro/subqueries_past_their_guards.py` shows the first three, and is expected to fail.
+**Left.** The outcome is an error, never other rows. `repro/guards/subqueries_past_their_guards.py` shows the first three, and is expected to fail.
 
 - An inner key is still computed too early if the condition ahead of it reads only another table, if its `FROM` reads an outer value, or if the subquery is a plain `EXISTS` or `IN` of a `WHERE`, and so a join.
   PostgreSQL promises no order there. It fails the script's `EXISTS` under `enable_nestloop = off`, and its other key once `w.id` is written `w.id + 0 + 0 + 0`.

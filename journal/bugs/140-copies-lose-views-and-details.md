@@ -1,6 +1,6 @@
 # Snapshots and backups lost views, the order of columns, digits and line breaks
 
-Found by a model's independent test of backups and snapshots, at fd08bf64 (`repro/copies_lose_views_and_details.py`). The line breaks were a known issue.
+Found by a model's independent test of backups and snapshots, at fd08bf64 (`repro/fixed/copies_lose_views_and_details.py`). The line breaks were a known issue.
 
 | how it showed | cause | fix |
 | --- | --- | --- |

@@ -2,7 +2,7 @@
 
 Found by a model's independent test of storage, at fd08bf64.
 
-**How it showed.** `repro/nested_rows_end_every_node_at_every_start.py`: after one query, loading 36 million elements ended nodes of 512 MB.
+**How it showed.** `repro/fixed/nested_rows_end_every_node_at_every_start.py`: after one query, loading 36 million elements ended nodes of 512 MB.
 They died again at each start, with no client.
 
 **Cause.** Segments are bounded by documents, and not by elements. Each merge and each opening built a nested column and sorted its postings,

@@ -2,8 +2,8 @@
 
 Found by a model's independent test of limits and rights, at fd08bf64.
 
-**How it showed.** `repro/mget_filter_ends_node.py`: 100,000 ids and a filter of 700 names, from a user with no rights.
-`repro/source_filter_of_deep_document_ends_node.py`: a document of 4.8 MB with 98 levels of long keys.
+**How it showed.** `repro/guards/mget_filter_ends_node.py`: 100,000 ids and a filter of 700 names, from a user with no rights.
+`repro/fixed/source_filter_of_deep_document_ends_node.py`: a document of 4.8 MB with 98 levels of long keys.
 
 **Cause.** `_mget` parsed and kept the query string's filter once for each id, before it counted them. The filter kept a document's whole path twice
 at each level. Neither was charged to the pool.
@@ -19,5 +19,5 @@ at each level. Neither was charged to the pool.
 **Attacked.** A model's independent test showed that filtering outlived its client. After five abandoned `GET`s of an odd document of 2 MB with
 `_source_excludes=*secret*`, the node was busy 20 s later, and a plain `GET` of it got 429. Each key had its whole path searched again.
 
-**The second fix.** A pattern remembers how far it has got in the path, and filtering stops when the client goes. `repro/source_filter_outlives_its_client.py` and
+**The second fix.** A pattern remembers how far it has got in the path, and filtering stops when the client goes. `repro/fixed/source_filter_outlives_its_client.py` and
 `SourceFilterTest.aKeyCostsNoMoreForLyingUnderLongOnes` show it.

@@ -2,7 +2,7 @@
 
 Found by a model's independent test of limits and rights, at fd08bf64.
 
-**How it showed.** `repro/large_mappings_end_every_start.py`: each index had 990 fields, eight nested levels deep under one long name. That is 26 KB as a request and 6 MB as metadata.
+**How it showed.** `repro/fixed/large_mappings_end_every_start.py`: each index had 990 fields, eight nested levels deep under one long name. That is 26 KB as a request and 6 MB as metadata.
 
 **Cause.** Nothing bounded the mappings and aliases in all. Each field had its own copy of the names around it, in each of a node's three copies of the state.
 Every change encoded the whole state twice, each time in a buffer that doubled and was then copied once or twice.

@@ -1,6 +1,6 @@
 # A `latest` query never ended while fields kept coming
 
-**How it showed.** A model's independent test found it (`repro/latest_query_beside_new_fields.py`). Counts timed out beside a feed that brought a new field every 50 ms.
+**How it showed.** A model's independent test found it (`repro/fixed/latest_query_beside_new_fields.py`). Counts timed out beside a feed that brought a new field every 50 ms.
 
 **Cause.** A plan that was older than the mapping dropped its cut, and waited for another.
 

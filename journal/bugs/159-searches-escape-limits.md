@@ -2,8 +2,8 @@
 
 Found by a model's independent test of limits and rights, at fd08bf64.
 
-**How it showed.** `repro/unread_searches_refuse_other_queries.py`: a user who may have one query, of 64 MB and 10 s, held 335 MB in unread answers, and others got 429.
-`repro/searches_outlast_their_timeouts.py`: 100 aggregations, or a pattern of 4 million stars, ran far past their `timeout`.
+**How it showed.** `repro/fixed/unread_searches_refuse_other_queries.py`: a user who may have one query, of 64 MB and 10 s, held 335 MB in unread answers, and others got 429.
+`repro/fixed/searches_outlast_their_timeouts.py`: 100 aggregations, or a pattern of 4 million stars, ran far past their `timeout`.
 
 **Cause.** Limits belonged to statements. Each of a search's statements had the whole timeout, and the work before them and the answer after them had no limit.
 

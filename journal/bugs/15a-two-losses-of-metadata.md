@@ -37,7 +37,7 @@ those 17 minutes runs up to 8 minutes ahead of the clock, which matters only to 
 `min_cut` was attacked with random faults after a loss, each query naming the newest cut that any node had given. In 1,000 seeds none got a lower one (`CutSimulationTest.afterALoss…`). Ids are given in the order of the metadata's log, so a cut with a lower id
 is never from after the query began.
 
-**With right clocks too.** An independent check of that last change found that it still let an era run ahead (`repro/quick_losses_outrank_a_later_one.py`). Of two quick losses the second skipped 1,000 numbers. A third, whose survivor had missed both, went by the clock and so was lower.
+**With right clocks too.** An independent check of that last change found that it still let an era run ahead (`repro/fixed/quick_losses_outrank_a_later_one.py`). Of two quick losses the second skipped 1,000 numbers. A third, whose survivor had missed both, went by the clock and so was lower.
 When the first survivor returned, an index that had been created since was set aside. An era now takes the clock's number whenever the clock has reached the last known era, and skips only if it has not. That replaces the rising at half pace.
 `withRightClocksTheLatestLoss…` failed before. The price falls on wrong clocks: if one is set back to within minutes after the start of an era that is months old, cut ids can fall.
 

@@ -17,4 +17,4 @@ of it would give a fresh answer the age of a day.
 **What is left.** Other systems than Linux, and a hypervisor that stops all of a guest's clocks. That node cannot tell that time has passed until it hears from another,
 and to ask before each query would end the promise that queries carry on at the last cut.
 
-**Attacked.** Someone else stopped both clocks, as such a hypervisor does, and the age was wrong again. `repro/stopped_clocks_hide_a_cuts_age.py` shows it, and is expected to fail.
+**Attacked.** Someone else stopped both clocks, as such a hypervisor does, and the age was wrong again. `repro/guards/stopped_clocks_hide_a_cuts_age.py` shows it, and is expected to fail.

@@ -2,7 +2,7 @@
 
 Found by the outside check of f5f98ea.
 
-**How it showed.** `repro/stranger_ends_secured_node.py`: 100 connections pipelined requests with a wrong password and 2,600 short
+**How it showed.** `repro/guards/stranger_ends_secured_node.py`: 100 connections pipelined requests with a wrong password and 2,600 short
 headers each, and the node ran out of heap.
 
 **Cause.** A request that waited for its connection's thread was weighed as 512 bytes, though its parsed headers took 300 KB. Each

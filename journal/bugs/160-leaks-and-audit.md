@@ -1,6 +1,6 @@
 # Names and queries leaked, and the audit log had gaps
 
-**Found by** a model's independent test of the guards (`repro/small_leaks_and_gaps_in_the_audit.py`). The last four rows were known, from reading (K24, K25).
+**Found by** a model's independent test of the guards (`repro/fixed/small_leaks_and_gaps_in_the_audit.py`). The last four rows were known, from reading (K24, K25).
 
 | how it showed | cause | fix |
 | --- | --- | --- |

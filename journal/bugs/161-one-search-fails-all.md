@@ -8,4 +8,4 @@
 
 **Fix.** A field is noted as checked once it has passed.
 
-**Test.** `SearchTest.aSearchOfAnUnmappedFieldFailsAlone`, `repro/one_unmapped_field_fails_a_whole_msearch.py`.
+**Test.** `SearchTest.aSearchOfAnUnmappedFieldFailsAlone`, `repro/fixed/one_unmapped_field_fails_a_whole_msearch.py`.

@@ -2,7 +2,7 @@
 
 Found by the outside check of f5f98ea.
 
-**How it showed.** `repro/revoked_user_finishes_held_request.py`: a client sent a request's headers and held back its body. After its user
+**How it showed.** `repro/fixed/revoked_user_finishes_held_request.py`: a client sent a request's headers and held back its body. After its user
 was deleted or given a new password, it finished the request, and so took the account back, made an admin, wrote, or deleted an index. An old
 SQL connection also saw the user's new queries.
 

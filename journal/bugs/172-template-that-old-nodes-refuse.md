@@ -2,7 +2,7 @@
 
 Found by a model's independent test of upgrades, at fd08bf64.
 
-**How it showed.** `repro/upgrade_stores_template_that_old_nodes_refuse.py`: each first write to a new index got 400 on the nodes of 10d010e9.
+**How it showed.** `repro/fixed/upgrade_stores_template_that_old_nodes_refuse.py`: each first write to a new index got 400 on the nodes of 10d010e9.
 
 **Cause.** A template is stored as JSON, which no wire level guards. fd08bf64 began to take three kinds that the build before it refuses.
 

@@ -10,4 +10,4 @@
 
 **A failed attempt.** Any `size` beside `"_source": false` was taken for that of a batch. OpenSearch reads a body so, but in its query string `size` is a limit, and a user who meant one lost every match. That gets 400 again.
 
-**Test.** `SearchTest`, `repro/high_level_client_is_refused.py`.
+**Test.** `SearchTest`, `repro/fixed/high_level_client_is_refused.py`.

@@ -4,7 +4,7 @@
 
 Found by the outside check of f5f98ea.
 
-**How it showed.** `repro/deleted_user_keeps_rights_on_cut_off_node.py`: 30 s after its deletion was acknowledged, a user read and wrote
+**How it showed.** `repro/fixed/deleted_user_keeps_rights_on_cut_off_node.py`: 30 s after its deletion was acknowledged, a user read and wrote
 documents on a node that was cut off.
 
 **Cause.** A change to a user was acknowledged once the responsive nodes had it, and the others went by what they had last heard.

@@ -2,7 +2,7 @@
 
 Found by a model's independent check of the promises, at fd08bf64.
 
-**How it showed.** `repro/remade_user_keeps_old_password.py`, in one run of one. While a user's deletion waits for a cut-off node, the user is made again. That is acknowledged at once, and the old password still writes on that node.
+**How it showed.** `repro/fixed/remade_user_keeps_old_password.py`, in one run of one. While a user's deletion waits for a cut-off node, the user is made again. That is acknowledged at once, and the old password still writes on that node.
 
 **The cause.** `Directory` found no such name in the newest state, and so did not wait for every node to know of the change.
 

@@ -2,8 +2,8 @@
 
 **Found by** a model's independent tests of the clients and of the promises.
 
-**How it showed.** `logs-*,-hold/_delete_by_query?cut=NAME` emptied an index with the alias `hold` (184, in fd08bf64 too: `repro/named_cut_forgets_shared_aliases.py`).
-After the fix of bug 110, a pattern gave only those of its indices that the cut has, and the next page, by id, gave all (185: `repro/pages_of_a_named_cut_change_their_indices.py`).
+**How it showed.** `logs-*,-hold/_delete_by_query?cut=NAME` emptied an index with the alias `hold` (184, in fd08bf64 too: `repro/fixed/named_cut_forgets_shared_aliases.py`).
+After the fix of bug 110, a pattern gave only those of its indices that the cut has, and the next page, by id, gave all (185: `repro/fixed/pages_of_a_named_cut_change_their_indices.py`).
 
 **Cause.** A named cut knew nothing of other indices, and dropped each alias that one of them shared. That is safe only where an alias adds indices.
 

@@ -2,7 +2,7 @@
 
 **Found by** a model's independent test of the operator's tools, in the fix of bug 134.
 
-**How it showed.** After a flaw in a segment of 20 documents, 100 acknowledged writes with `if_seq_no` to other documents were undone (`repro/salvage_drops_conditional_writes.py`).
+**How it showed.** After a flaw in a segment of 20 documents, 100 acknowledged writes with `if_seq_no` to other documents were undone (`repro/fixed/salvage_drops_conditional_writes.py`).
 
 **Cause.** `PartialReplay` took any write to a row that it found for certain to have had a number. But it may have let that row in itself. It also applied updates that the limit on an entry's rewritten bytes had refused. Its lower bound then passed the true numbers.
 

@@ -2,7 +2,7 @@
 
 **Found by** a model's independent test of the operator's tools. It is in fd08bf64 too.
 
-**How it showed.** After a flaw in `checkpoint`, 100 acknowledged writes were gone, though the segments and the log were sound (`repro/salvage_replays_by_a_later_mapping.py`).
+**How it showed.** After a flaw in `checkpoint`, 100 acknowledged writes were gone, though the segments and the log were sound (`repro/fixed/salvage_replays_by_a_later_mapping.py`).
 
 **Cause.** The metadata's mapping stood in for the checkpoint's. It had since become stricter.
 

@@ -2,7 +2,7 @@
 
 Found by the outside check of f5f98ea.
 
-**How it showed.** `repro/stranger_stalls_transport_port.py`: thousands of unfinished TLS handshakes on the transport's port made cuts
+**How it showed.** `repro/fixed/stranger_stalls_transport_port.py`: thousands of unfinished TLS handshakes on the transport's port made cuts
 5 to 16 s old. A stranger could also hold all 8,192 places of a client port, and under a limit of 4,096 open files idle connections made
 replicas fail.
 

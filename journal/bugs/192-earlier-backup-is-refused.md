@@ -2,7 +2,7 @@
 
 Found by a model's independent test of the operator's tools, before any release had it.
 
-**How it showed.** `repro/earlier_backup_is_refused.py`: `restore` got 400 at its last step.
+**How it showed.** `repro/fixed/earlier_backup_is_refused.py`: `restore` got 400 at its last step.
 
 **Cause.** Nodes had begun to refuse `split_queries_on_whitespace`, which they used to ignore. A mapping keeps its `dynamic_templates` as they were written, so the option was still there.
 Fields, settings and aliases keep only what has an effect, and so cannot hold such a value.

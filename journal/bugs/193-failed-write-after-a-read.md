@@ -2,7 +2,7 @@
 
 **Found by** a model's independent check of the promises.
 
-**How it showed.** A disk hung for over 20 s. A write got 503, a `GET` gave 404, a `_delete_by_query` found nothing, and then the document appeared (`repro/failed_write_outlives_a_later_sweep.py`).
+**How it showed.** A disk hung for over 20 s. A write got 503, a `GET` gave 404, a `_delete_by_query` found nothing, and then the document appeared (`repro/fixed/failed_write_outlives_a_later_sweep.py`).
 
 **Cause.** The entry was in the leader's log. Later writes queue behind it, but reads did not.
 

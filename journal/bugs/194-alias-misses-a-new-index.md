@@ -10,4 +10,4 @@
 
 **Cost.** Beside a node that has just gone silent, every writer to the new index waits for its lease, as the creator always did. During an upgrade the fix holds only if that group's leader has it.
 
-**Test.** `NewAliasTest`, `repro/count_of_an_alias_misses_a_new_index.py`.
+**Test.** `NewAliasTest`, `repro/fixed/count_of_an_alias_misses_a_new_index.py`.

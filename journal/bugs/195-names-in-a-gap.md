@@ -2,7 +2,7 @@
 
 **Found by** a model's independent check of the promises, in the fix of bug 108.
 
-**How it showed.** An index was made and deleted while a node was paused. At a cut from between, that node gave 10 hits for 20 (`repro/pages_lose_an_index_that_a_node_never_saw.py`).
+**How it showed.** An index was made and deleted while a node was paused. At a cut from between, that node gave 10 hits for 20 (`repro/fixed/pages_lose_an_index_that_a_node_never_saw.py`).
 
 **Cause.** `FormerNames` compares the states that a node adopts, however far apart they are.
 

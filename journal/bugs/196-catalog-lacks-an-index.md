@@ -2,7 +2,7 @@
 
 **Found by** a model's independent check of the promises.
 
-**How it showed.** After a short pause, a node had no row in `information_schema.tables` for a new index (`repro/catalog_lacks_an_acknowledged_index.py`).
+**How it showed.** After a short pause, a node had no row in `information_schema.tables` for a new index (`repro/fixed/catalog_lacks_an_acknowledged_index.py`).
 
 **Cause.** The catalog went by the leased state, and creating an index waits for no lease.
 

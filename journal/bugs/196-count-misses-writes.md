@@ -8,4 +8,4 @@
 
 **Fix.** It reads both, and `_refresh` takes a `-name` with it. With `explain_cut` it still needs a cut, and takes the latest.
 
-**Test.** `SearchTest.aCountWithoutAQueryIsOfThePresent`, `repro/count_without_a_query_misses_writes.py`.
+**Test.** `SearchTest.aCountWithoutAQueryIsOfThePresent`, `repro/fixed/count_without_a_query_misses_writes.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** A field or a rule of another type inherits only the options that its type takes, as the mapping's parser judges them. So a `date_nanos` keeps the `format` of a `date` below it.
 
-**Test.** `SearchTest.anotherTypeKeepsOnlyTheLegacyDefaultsThatItTakes`, `repro/legacy_rules_of_one_name_refuse_every_write.py`.
+**Test.** `SearchTest.anotherTypeKeepsOnlyTheLegacyDefaultsThatItTakes`, `repro/fixed/legacy_rules_of_one_name_refuse_every_write.py`.

@@ -2,7 +2,7 @@
 
 **Found by** a model's independent test of the clients, in the fix of bug 108.
 
-**How it showed.** `logs-*?cut=ID` gets 409 on a node that has started since that cut, though nothing changed (`repro/restarted_node_refuses_pages_of_a_pattern.py`).
+**How it showed.** `logs-*?cut=ID` gets 409 on a node that has started since that cut, though nothing changed (`repro/fixed/restarted_node_refuses_pages_of_a_pattern.py`).
 
 **Cause.** `FormerNames` is kept in memory, so the node cannot tell.
 

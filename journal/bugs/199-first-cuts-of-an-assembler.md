@@ -2,7 +2,7 @@
 
 **Found by** a model's independent check of the promises, in seed 74 of `wide_check.py`.
 
-**How it showed.** After the assembler was stopped, transactions on other nodes failed with "an alias has changed" (`repro/first_cut_of_a_new_assembler_refuses_aliases.py`).
+**How it showed.** After the assembler was stopped, transactions on other nodes failed with "an alias has changed" (`repro/fixed/first_cut_of_a_new_assembler_refuses_aliases.py`).
 
 **Cause.** Until its catalog had caught up, it gave its cuts version 0 of the metadata.
 

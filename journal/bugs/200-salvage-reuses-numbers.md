@@ -2,7 +2,7 @@
 
 **Found by** a model's independent test of the fixes to salvage.
 
-**How it showed.** After a flaw in the log, two writes with one condition both got 200 (`repro/salvage_gives_an_old_number_to_a_newer_version.py`). So they did after a flaw in a segment (`repro/salvage_of_a_segment_gives_old_numbers_again.py`).
+**How it showed.** After a flaw in the log, two writes with one condition both got 200 (`repro/fixed/salvage_gives_an_old_number_to_a_newer_version.py`). So they did after a flaw in a segment (`repro/fixed/salvage_of_a_segment_gives_old_numbers_again.py`).
 
 **Cause.** Replayed rows kept their term while their numbers shifted. So a pair that a client held named another version.
 

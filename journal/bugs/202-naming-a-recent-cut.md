@@ -2,7 +2,7 @@
 
 **Found by** a model's independent test of the fixes to searches. It is in fd08bf64 too.
 
-**How it showed.** An index was deleted between a cut and its naming. A pattern then gave 20 hits for 30 (`repro/naming_a_recent_cut_loses_an_index.py`).
+**How it showed.** An index was deleted between a cut and its naming. A pattern then gave 20 hits for 30 (`repro/fixed/naming_a_recent_cut_loses_an_index.py`).
 
 **Cause.** The named cut kept the names of the present.
 

@@ -2,7 +2,7 @@
 
 **Found by** a model's independent test of the fixes to SQL and searches. The fix of bug 108 caused it.
 
-**How it showed.** The second page of an alias or a pattern got 409, though nothing had changed (`repro/id_of_a_named_cut_is_refused.py`). So did a transaction at an id with a narrow name and a wide one.
+**How it showed.** The second page of an alias or a pattern got 409, though nothing had changed (`repro/fixed/id_of_a_named_cut_is_refused.py`). So did a transaction at an id with a narrow name and a wide one.
 
 **Cause.** By id, a search asked `FormerNames`, which knows nothing from before the node's start.
 

@@ -2,7 +2,7 @@
 
 **Found by** a model's independent test of the fixes to SQL and searches. It is in fd08bf64 too.
 
-**How it showed.** 2 of 82 searches failed beside six deletions (`repro/pattern_fails_while_an_index_is_deleted.py`).
+**How it showed.** 2 of 82 searches failed beside six deletions (`repro/fixed/pattern_fails_while_an_index_is_deleted.py`).
 
 **Cause.** `Reading` began again only if a statement had begun well.
 

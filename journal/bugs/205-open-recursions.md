@@ -1,6 +1,6 @@
 # Some open recursions ran until the timeout
 
-**Found by** a model's independent test of the fixes to SQL and searches (`repro/open_recursions_that_never_end.py`). It is in fd08bf64 too.
+**Found by** a model's independent test of the fixes to SQL and searches (`repro/fixed/open_recursions_that_never_end.py`). It is in fd08bf64 too.
 
 | how it showed | cause | fix |
 | --- | --- | --- |
@@ -10,13 +10,13 @@
 | The recursion twice | It was run whole, so that its uses agree. | Under a `LIMIT` each use runs its own, if all its parts are repeatable. |
 | A subquery that reads an outer row | As a join it serves all outer rows, and cannot stop. | If the step plainly has no end, it runs for one row at a time. To do so for any recursion would slow those that end. |
 
-A model's independent test found that the last fix looked only through plain filters (`repro/next_free_number_never_ends.py`). It now looks through subqueries, windows and joins too.
+A model's independent test found that the last fix looked only through plain filters (`repro/fixed/next_free_number_never_ends.py`). It now looks through subqueries, windows and joins too.
 
 **Test.** The last cases of `input-order.sql`.
 
 **Cost.** A finite recursion of over some 20,000 rows may be run again under a new plan. Such a window copies its rows about twice more. Neither was timed.
 
-**Left.** A join runs the recursion until it has outgrown the other side, so one whose values soon overflow fails first. A correlated subquery is not stopped if the step has a condition that always holds (`repro/rare_open_recursions.py`). Nor is a `LEFT JOIN` whose `ON` has a subquery about the recursion's row.
+**Left.** A join runs the recursion until it has outgrown the other side, so one whose values soon overflow fails first. A correlated subquery is not stopped if the step has a condition that always holds (`repro/open/rare_open_recursions.py`). Nor is a `LEFT JOIN` whose `ON` has a subquery about the recursion's row.
 
 ## A join that spills
 

@@ -1,6 +1,6 @@
 # A new index failed every `_count` of its alias
 
-**Found by** a model's independent test of the fix of bug 194, which had lengthened it from 2 s to 10 beside a dead node (`repro/new_index_fails_reads_of_its_alias.py`).
+**Found by** a model's independent test of the fix of bug 194, which had lengthened it from 2 s to 10 beside a dead node (`repro/fixed/new_index_fails_reads_of_its_alias.py`).
 
 **Cause.** The index was in the alias before it opened, and a count needed every member.
 

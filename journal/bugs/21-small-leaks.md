@@ -2,7 +2,7 @@
 
 Found by the outside check of f5f98ea.
 
-**How it showed.** `repro/secured_cluster_small_leaks.py` showed three.
+**How it showed.** `repro/fixed/secured_cluster_small_leaks.py` showed three.
 
 | leak | cause | fix | test |
 | --- | --- | --- | --- |

@@ -1,6 +1,6 @@
 # `restore` went by its index's name
 
-**Found by** a model's independent test of the operator's tools (`repro/restore_outlives_its_index.py`).
+**Found by** a model's independent test of the operator's tools (`repro/fixed/restore_outlives_its_index.py`).
 
 **How it showed.** An index was deleted while it was being filled. The next bulk made it anew from a template, and its alias counted 140,000 of 150,000.
 And a restore that started again deleted 100 writes that its index had confirmed to a feed, and exited with 0.

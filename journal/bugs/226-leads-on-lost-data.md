@@ -43,7 +43,7 @@ Each test failed without its fix.
 
 ## A slow link to S3 failed a snapshot
 
-**How it showed.** At 100 KB a second, with a reason and nothing lost (`repro/slow_link_to_s3_fails_a_snapshot.py`).
+**How it showed.** At 100 KB a second, with a reason and nothing lost (`repro/fixed/slow_link_to_s3_fails_a_snapshot.py`).
 
 **Cause.** A piece of 8 MB got 60 s, and a node that finished none for 90 s counted as hung. A restore's pieces had the same 60 s.
 

@@ -2,7 +2,7 @@
 
 Found by a model's test of each endpoint at its limits.
 
-**How it showed.** In `repro/largest_requests.py`, six requests of 159 KB, each for an index with 12,000 aliases, took 46 s together to get 400.
+**How it showed.** In `repro/fixed/largest_requests.py`, six requests of 159 KB, each for an index with 12,000 aliases, took 46 s together to get 400.
 
 **Cause.** Each alias was added to a copy of those before it, and only then were they counted. Such a request needs the right to create the index.
 

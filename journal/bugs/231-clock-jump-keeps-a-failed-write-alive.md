@@ -2,7 +2,7 @@
 
 Found by a model's independent check of the promises. It is a hole in the fix of [121](121-late-requests.md).
 
-**How it showed.** A node was cut off, and its monotonic clock jumped 40 s. Its next write got 503 after 20 s, and was applied over a later one when the links returned (`repro/failed_write_after_a_clock_jump.py`).
+**How it showed.** A node was cut off, and its monotonic clock jumped 40 s. Its next write got 503 after 20 s, and was applied over a later one when the links returned (`repro/fixed/failed_write_after_a_clock_jump.py`).
 
 **The cause.** A sender reckons a request's expiry from its leader's last word and its own clock since, so a jump put the expiry off. A jump after sending brought the 503 forward instead, with the same result. Changes to the metadata had both flaws.
 

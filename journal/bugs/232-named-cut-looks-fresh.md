@@ -2,7 +2,7 @@
 
 Found by a model's independent check of the promises. The code is in fd08bf64 too.
 
-**How it showed.** With wrong wall clocks, 255 of 3,681 answers had too small an `age_ms`. All were at named cuts, and their rows were right (`repro/named_cut_looks_fresh.py`).
+**How it showed.** With wrong wall clocks, 255 of 3,681 answers had too small an `age_ms`. All were at named cuts, and their rows were right (`repro/open/named_cut_looks_fresh.py`).
 
 **The cause.** The age was the answering node's wall clock less that of the node which named the cut.
 
@@ -14,6 +14,6 @@ A model's review showed two gaps in that. So a node that starts now asks the met
 **A stop of every node.** The monotonic clock outlasts a process. So each node notes its times in the file `sightings`, within a second, and its next process takes them over in the same boot, on Linux.
 The tests are `LateChangesTest.aRestartedNodeKeeps…` and the script with `restart`.
 
-**What is left.** Wall clocks still count for the time before a node's reboot or its upgrade to this build, until a voter that knows better has answered, and below level 8 (`repro/named_cut_looks_fresh.py reboot`).
+**What is left.** Wall clocks still count for the time before a node's reboot or its upgrade to this build, until a voter that knows better has answered, and below level 8 (`repro/open/named_cut_looks_fresh.py reboot`).
 Two runs that differ only in the length of a stop of every machine, with the wall clocks set to agree, look the same to all. So the only safe age would be a constant of many years, for every named cut after every such stop.
 That would keep the letter of the promise, and make the age useless wherever clocks are right. It was not built.

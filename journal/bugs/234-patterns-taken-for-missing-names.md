@@ -2,7 +2,7 @@
 
 Found by a model's independent test of the clients. The code is in fd08bf64 too.
 
-**How it showed.** `DELETE /logs-*?ignore_unavailable=true` was acknowledged, and deleted nothing. A client's `exists` was false for a pattern or a list, and a name in date math counted no documents (`repro/patterns_are_taken_for_missing_names.py`).
+**How it showed.** `DELETE /logs-*?ignore_unavailable=true` was acknowledged, and deleted nothing. A client's `exists` was false for a pattern or a list, and a name in date math counted no documents (`repro/fixed/patterns_are_taken_for_missing_names.py`).
 
 **The cause.** Outside searches, the path's segment was looked up as one name.
 

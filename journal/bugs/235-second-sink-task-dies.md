@@ -2,7 +2,7 @@
 
 Found by a model's independent test of the connectors: 10 of 18 tasks of Aiven's sink ended. The code is in fd08bf64 too.
 
-**How it showed.** Each task creates the index. The losers are told at once that it exists, write, and get 503, which the sink does not retry (`repro/second_sink_task_dies_on_a_new_index.py`).
+**How it showed.** Each task creates the index. The losers are told at once that it exists, write, and get 503, which the sink does not retry (`repro/fixed/second_sink_task_dies_on_a_new_index.py`).
 
 **The cause.** A write waited for a new index's leaders only if a template matched it.
 

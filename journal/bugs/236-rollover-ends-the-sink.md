@@ -2,7 +2,7 @@
 
 Found by a model's independent test of the connectors. The code is in fd08bf64 too.
 
-**How it showed.** Aiven's sink puts a mapping through its alias. Once that had two indices, it got 400 for good (`repro/rollover_ends_the_kafka_sink.py`).
+**How it showed.** Aiven's sink puts a mapping through its alias. Once that had two indices, it got 400 for good (`repro/fixed/rollover_ends_the_kafka_sink.py`).
 
 **The cause.** Descriptions and mappings wanted an alias of one index.
 

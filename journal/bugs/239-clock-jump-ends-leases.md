@@ -2,7 +2,7 @@
 
 Found by a model's independent check of the promises. The code is in fd08bf64 too.
 
-**How it showed.** Two of five nodes were cut off, and the clock of the metadata's leader jumped 12 s while an alias moved. The move got 200 after 1.7 s, and a cut-off node then gave the old index's rows (`repro/clock_jump_ends_others_leases.py`).
+**How it showed.** Two of five nodes were cut off, and the clock of the metadata's leader jumped 12 s while an alias moved. The move got 200 after 1.7 s, and a cut-off node then gave the old index's rows (`repro/fixed/clock_jump_ends_others_leases.py`).
 
 **The cause.** The leader counted a lease as lapsed by its own clock. So did the node that waits for a change to spread, and the one that waits for a user's deletion to be known.
 

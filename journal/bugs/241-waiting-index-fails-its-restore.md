@@ -2,7 +2,7 @@
 
 Found by a model's independent test of the operator's tools. It is a hole in the fix of [158](158-restore-fails-after-passing-faults.md).
 
-**How it showed.** S3 answered 500 twice, for 15 s each and 70 s apart. Five of six indices stayed red for good (`repro/waiting_index_fails_its_restore.py`).
+**How it showed.** S3 answered 500 twice, for 15 s each and 70 s apart. Five of six indices stayed red for good (`repro/fixed/waiting_index_fails_its_restore.py`).
 
 **The cause.** An index's minute of errors ended only with a piece of that index. After the first outage most waited for a stream, and that counted as failing.
 

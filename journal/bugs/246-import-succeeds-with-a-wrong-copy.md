@@ -18,7 +18,7 @@ The verdict no longer rests on the progress file. `kept`, the comparisons during
 **Not chosen.** To write over the outdated document by its sequence number leaves the higher version, so the copy would refuse the writer's next changes.
 To fail for each document that is never seen equal would fail every import beside a fast counter, since the two sides cannot be read at one instant.
 
-**Tests.** In `ImportTest`: `writesToOneFieldExcuseNoOther`, `whatOnlyTheCopyTookAfterItsPageIsNamed`, `whatTheCopyLacksIsNamedBesideWriters` and `itsOwnOutdatedDocumentIsNotKeptForItsHigherVersion`. Also `repro/import_excuses_a_busy_document.py`.
+**Tests.** In `ImportTest`: `writesToOneFieldExcuseNoOther`, `whatOnlyTheCopyTookAfterItsPageIsNamed`, `whatTheCopyLacksIsNamedBesideWriters` and `itsOwnOutdatedDocumentIsNotKeptForItsHigherVersion`. Also `repro/fixed/import_excuses_a_busy_document.py`.
 `aCopyEqualsItsSourceAfterACrashAmidWritesAndDeletes` had demanded exit code 0 while 100 documents differed. It now demands that just those are named, and exit code 0 beside writers once OpenSearch has them.
 
 **Cost.** Both sides are read once more, also if nothing writes. A write that takes over 15 s from one side to the other gives exit code 1. A document that never rests holds up the end by 30 s.

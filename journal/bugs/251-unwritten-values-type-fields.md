@@ -11,8 +11,8 @@
 
 **Why it was taken out.** A model's independent test found two outages in it, each worse than the bug. fd08bf64 has neither.
 
-- A field that only unused upserts have was never mapped, so each update of a document needed a round trip of its own. 5,000 took 89 s, against 0.6 (`repro/unused_upsert_field_stalls_bulks.py`).
-- A divided bulk held a write to a healthy index for 20 s, behind another's lost shard (`repro/divided_bulk_waits_for_a_lost_shard.py`).
+- A field that only unused upserts have was never mapped, so each update of a document needed a round trip of its own. 5,000 took 89 s, against 0.6 (`repro/fixed/unused_upsert_field_stalls_bulks.py`).
+- A divided bulk held a write to a healthy index for 20 s, behind another's lost shard (`repro/fixed/divided_bulk_waits_for_a_lost_shard.py`).
 
 It also missed an update that fails its `if_seq_no`, the `doc` of an upsert that creates its document, and an update that follows a write of its document in one bulk.
 

@@ -2,7 +2,7 @@
 
 Found by a model's independent test of the fix of [231](231-clock-jump-keeps-a-failed-write-alive.md).
 
-**How it showed.** A sender was cut off, and its leader's machine was suspended for 21 s with its monotonic clocks stopped. The write got 503, and then replaced a later one (`repro/suspended_leader_takes_a_failed_write.py`).
+**How it showed.** A sender was cut off, and its leader's machine was suspended for 21 s with its monotonic clocks stopped. The write got 503, and then replaced a later one (`repro/fixed/suspended_leader_takes_a_failed_write.py`).
 
 **The cause.** A leader judged a request's expiry by its own clock alone.
 

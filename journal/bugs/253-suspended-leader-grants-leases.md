@@ -2,7 +2,7 @@
 
 Found by a model's independent test of the fix of [239](239-clock-jump-ends-leases.md), whose mirror it is. The code is in fd08bf64 too.
 
-**How it showed.** The metadata's leader was suspended for 13 s, and cut off with one other node. The rest moved an alias. The leader woke and renewed its neighbour's lease, and that gave the old index's rows (`repro/suspended_leader_grants_leases.py`).
+**How it showed.** The metadata's leader was suspended for 13 s, and cut off with one other node. The rest moved an alias. The leader woke and renewed its neighbour's lease, and that gave the old index's rows (`repro/fixed/suspended_leader_grants_leases.py`).
 
 **The cause.** A lease is shortened by the time since a quorum last confirmed the leader, and that went by its own clock alone.
 

@@ -2,7 +2,7 @@
 
 **Found by** a model's independent test of the operator's tools. The fixes of [K18](k18-zone-rules-differ.md) and [230](230-zone-names-shift-dates.md) caused it.
 
-**How it showed.** `12:00 PST` in July moved by an hour, and `12:00:00` under `hh||HH` by twelve. The tool said "equal to the backup" (`repro/restore_shifts_earlier_dates.py`).
+**How it showed.** `12:00 PST` in July moved by an hour, and `12:00:00` under `hh||HH` by twelve. The tool said "equal to the backup" (`repro/open/restore_shifts_earlier_dates.py`).
 
 **Cause.** A row's dates go by the rules that it was written under. A backup did not keep which, and a restore wrote every row under the new ones.
 

@@ -2,7 +2,7 @@
 
 **Found by** a model's independent test of the operator's tools.
 
-**How it showed.** The snapshot was a `SUCCESS`, and its restored index answered 503 for good (`repro/snapshot_takes_a_half_restored_index.py`).
+**How it showed.** The snapshot was a `SUCCESS`, and its restored index answered 503 for good (`repro/fixed/snapshot_takes_a_half_restored_index.py`).
 
 **Cause.** A snapshot asked whether its indices were open, and not whether they were whole.
 

@@ -2,7 +2,7 @@
 
 Found by a model's independent test of the cluster.
 
-**How it showed.** A node died with an index's only replica. After 8 million updates of another index, a sound node of 256 MB ran out of heap (`repro/lost_shard_makes_other_indices_keep_everything.py`).
+**How it showed.** A node died with an index's only replica. After 8 million updates of another index, a sound node of 256 MB ran out of heap (`repro/fixed/lost_shard_makes_other_indices_keep_everything.py`).
 
 **The cause.** The lost index's last cut stays on offer for 10 minutes, and has numbers for every index. All cuts on offer were exempt from [the bound on history](k65-held-cuts.md).
 

@@ -2,7 +2,7 @@
 
 Found by a model's independent test of the second fix of [252](252-suspended-leader-takes-a-failed-write.md), which caused it. No release has it.
 
-**How it showed.** The only peer of an index's only node was paused. Clients hung up after half a second, and wrote a newer value through the same node. In 32 of 80 documents the older value won (`repro/later_write_passes_one_that_waits_for_clocks.py`).
+**How it showed.** The only peer of an index's only node was paused. Clients hung up after half a second, and wrote a newer value through the same node. In 32 of 80 documents the older value won (`repro/fixed/later_write_passes_one_that_waits_for_clocks.py`).
 
 **The cause.** Each batch was logged when its own wait for a peer's clock ended. Early batches waited a second. Once one had timed out, later ones did not wait at all. Changes to the metadata could pass one another in the same way.
 

@@ -2,7 +2,7 @@
 
 Found by a model's independent test of the fix of [262](262-lost-shard-makes-others-keep-everything.md).
 
-**How it showed.** One of an index's three shards was lost. After 7.4 million updates of another, a sound node of 256 MB ran out of heap (`repro/lost_shard_makes_its_siblings_keep_everything.py`).
+**How it showed.** One of an index's three shards was lost. After 7.4 million updates of another, a sound node of 256 MB ran out of heap (`repro/fixed/lost_shard_makes_its_siblings_keep_everything.py`).
 
 **The cause.** Each index's newest cut was exempt from the bound on history, however old it was.
 

@@ -2,7 +2,7 @@
 
 Found by a model's independent test of the fix of [260](260-write-passes-one-that-failed-under-an-alias.md), which caused it. No release has it.
 
-**How it showed.** Without the metadata, a bulk wrote one document through an alias and then under its index's name. Of 30,000 other writes, 25,379 got 503 (`repro/one_failed_alias_fails_the_rest_of_a_bulk.py`).
+**How it showed.** Without the metadata, a bulk wrote one document through an alias and then under its index's name. Of 30,000 other writes, 25,379 got 503 (`repro/fixed/one_failed_alias_fails_the_rest_of_a_bulk.py`).
 
 **The cause.** The second write's refusal stopped its whole shard for the later slices.
 

@@ -2,7 +2,7 @@
 
 Found by a model's independent test of the last fix of K59, which let a second run take over after rows were sent.
 
-**How it showed.** Between two fetches one index was deleted and another made. The cursor listed only the new one (`repro/second_run_reads_a_later_catalog.py`).
+**How it showed.** Between two fetches one index was deleted and another made. The cursor listed only the new one (`repro/guards/second_run_reads_a_later_catalog.py`).
 
 **The cause.** The catalog's rows are part of a plan, and the second run was planned from the state of its own time.
 

@@ -6,6 +6,6 @@ Found by a model's independent test of the fix of [273](273-second-run-reads-a-l
 
 **The fix.** It covers every table of the catalog.
 
-**The test.** `repro/second_run_reads_a_later_catalog.py cuts`.
+**The test.** `repro/guards/second_run_reads_a_later_catalog.py cuts`.
 
 **What is left,** by reading. Rows that change without the metadata, such as the ages of cuts, are those of the second run's time.

@@ -3,7 +3,7 @@
 Found by the outside check of f5f98ea.
 
 **How it showed.** A replica was moving, the leader died, and the group elected nobody until that node came back. Every added or drained node takes this path.
-`repro/leader_killed_during_move_stops_group.py` and `repro/voter_that_missed_a_move_elects_nobody.py` each showed one way.
+`repro/fixed/leader_killed_during_move_stops_group.py` and `repro/fixed/voter_that_missed_a_move_elects_nobody.py` each showed one way.
 
 **Causes.** A move goes from three voters to four and back to three, and with four, one death needs all the rest.
 
@@ -24,7 +24,7 @@ as it does for a learner. And the simulation found one that had been admitted at
 
 **Tests.** `MoveTest` has a story on real Ratis for each but the last. `StruckMoveStory` kills any one node at any step of a simulated move, requires a commit without it,
 and brings it back with its own disk, an old one or none. Both causes are planted bugs that it catches.
-`repro/node_killed_at_random_in_moves.py` does the like to real processes: the old code stuck in its fifth round, and the new went through 16 with no wait above 2.6 s and no write lost.
+`repro/fixed/node_killed_at_random_in_moves.py` does the like to real processes: the old code stuck in its fifth round, and the new went through 16 with no wait above 2.6 s and no write lost.
 
 **Cost.** A move ends only after the newcomer has applied the log, as before, but the change of voters now comes after that too. The leader asks the newcomer for a report every 20 ms meanwhile.
 No format or message changed. `PlainVote` uses parts of Ratis that are not public, so a new version of Ratis may need it changed.

@@ -3,7 +3,7 @@
 Found by the outside check of f5f98ea.
 
 **How it showed.** With two of five nodes down, the planner cut the metadata's voters to three, and all SQL stopped, even after one of the two came back
-(`repro/two_of_five_down_ends_metadata.py`). And the manual's steps from two nodes to one ended all SQL (`repro/drained_voter_ends_metadata.py`).
+(`repro/fixed/two_of_five_down_ends_metadata.py`). And the manual's steps from two nodes to one ended all SQL (`repro/fixed/drained_voter_ends_metadata.py`).
 
 **Causes.** The planner kept the first three voters, up or not, and the leader removed the others in order of name. A change of voters that cannot be committed cannot be undone either.
 In the second case the metadata never went below three voters, or two, so the drained node stayed one, and `_cat/nodes` did not count that replica.

@@ -3,7 +3,7 @@
 Found by the outside check of f5f98ea.
 
 **How it showed.** A second process with a running node's name was refused, and exited. The others kept its address for that name, so health stayed
-yellow and SQL failed on the real node (`repro/refused_twin_steals_address.py`).
+yellow and SQL failed on the real node (`repro/fixed/refused_twin_steals_address.py`).
 
 **The cause.** Any greeting replaced the address of its name, and only a change in the metadata put it back. None came.
 

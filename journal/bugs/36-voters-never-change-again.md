@@ -2,7 +2,7 @@
 
 Found by the outside check of f5f98ea.
 
-**How it showed.** A group stayed short of a replica on a healthy cluster, until its leader was restarted (`repro/group_cannot_get_a_voter_back.py`).
+**How it showed.** A group stayed short of a replica on a healthy cluster, until its leader was restarted (`repro/fixed/group_cannot_get_a_voter_back.py`).
 
 **Cause.** A Ratis leader that is elected during a removal completes it, but keeps its sender for the voter that went. Adding that node again then fails halfway, and so does every later change.
 That sender also gave the leaver entries which the others might lack, and the simulation's model assumed that it was gone.

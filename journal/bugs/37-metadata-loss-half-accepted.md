@@ -3,7 +3,7 @@
 Found by the outside check of f5f98ea.
 
 **How it showed.** Asked of a node that had seen more than the surviving voter, `accept-metadata-loss` failed, was refused when it was run again,
-and left that node without a lease for good (`repro/accept_metadata_loss_wedges.py`).
+and left that node without a lease for good (`repro/fixed/accept_metadata_loss_wedges.py`).
 
 **Cause.** It took two steps: force the survivors, then have their leader record them under a higher version. The second went through the node's ordinary
 client, which takes no leader that is behind it. A crash of that node between the steps would have done the same.

@@ -2,7 +2,7 @@
 
 Found by the outside check of f5f98ea.
 
-**How it showed.** Five nodes with three seeds came back at new addresses, and the metadata stayed red (`repro/new_addresses_never_elect.py`).
+**How it showed.** Five nodes with three seeds came back at new addresses, and the metadata stayed red (`repro/fixed/new_addresses_never_elect.py`).
 
 **The cause.** After such a restart the voter with the best log must hear from all the others. Each node knew only the seeds and those that had greeted it,
 so two voters that were no seeds never met.

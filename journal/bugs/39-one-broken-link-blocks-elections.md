@@ -3,7 +3,7 @@
 Found by the outside check of f5f98ea.
 
 **How it showed.** With the link between two of three nodes broken, `PUT /fresh` hung, a second one said that the index "already exists", and a write to it got 404
-(`repro/broken_link_blocks_new_index.py`). A restart of all nodes beside such a link left groups without a leader in the same way (`broken_link_blocks_restart.py`).
+(`repro/fixed/broken_link_blocks_new_index.py`). A restart of all nodes beside such a link left groups without a leader in the same way (`broken_link_blocks_restart.py`).
 
 **Causes.** A new group and a restarted one both begin with a [recovery election](../doubtful-disk.md), which needs every voter.
 

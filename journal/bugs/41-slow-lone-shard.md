@@ -2,7 +2,7 @@
 
 Found by the outside check of f5f98ea.
 
-**How it showed.** `repro/slow_lone_shard_stops_all_cuts.py` and `repro/slow_unreplicated_index_stops_all_cuts.py`. With one node 1 to 2.5 s late, no cut was made at all, and after 30 s queries of replicated indices
+**How it showed.** `repro/fixed/slow_lone_shard_stops_all_cuts.py` and `repro/fixed/slow_unreplicated_index_stops_all_cuts.py`. With one node 1 to 2.5 s late, no cut was made at all, and after 30 s queries of replicated indices
 failed on the sound nodes (promise 6).
 
 **Cause.** The assembler waited for every index whose groups had each been heard in the last 3 s. A slow node's groups can each be heard, and yet never all in one round.

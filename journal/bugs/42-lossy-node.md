@@ -2,7 +2,7 @@
 
 Found by the outside check of f5f98ea.
 
-**How it showed.** `repro/lossy_node_stalls_cuts.py`, and seed 22 of `promise_check.py`. With 20% of the assembler's packets lost, cuts on sound nodes aged by up to 12 s (promise 6).
+**How it showed.** `repro/open/lossy_node_stalls_cuts.py`, and seed 22 of `promise_check.py`. With 20% of the assembler's packets lost, cuts on sound nodes aged by up to 12 s (promise 6).
 
 **Cause.** Traced on five processes of f5f98ea with real loss, by the kernel's state of each connection and the nodes' logs. TCP waits 200 ms before it sends a lost packet again, and doubles that for each further loss. So most calls are prompt,
 and now and then one connection stands still for seconds: during a cut of 4.9 s, both control connections to one leader had backed off to 1.7 s. A cut needs every such connection, several times over.

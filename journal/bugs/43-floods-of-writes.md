@@ -102,7 +102,7 @@ We also let the queue run dry now and then, to measure a lone write during a flo
 ## Tests that measured too low (K73, K74)
 
 Every flood measured its capacity once, on nodes that were still compiling. `mixed_bulks_collapse_writes.py` found 57 bulks a second where there were 193, and `flood_of_new_connections.py` 131 writes where there were 2,000.
-They now measure again afterwards, and flood again while that finds more (`repro/capacity.py`, and `Flood` in the harness). The first flood is as it was, and every one must pass. `promise_check.py` still measures once.
+They now measure again afterwards, and flood again while that finds more (`repro/lib/capacity.py`, and `Flood` in the harness). The first flood is as it was, and every one must pass. `promise_check.py` still measures once.
 
 At the true capacity `mixed_bulks_collapse_writes.py` failed, at 52%, with most of a core idle. Its client had fallen behind: at that rate on colder nodes its loop took up to 4.2 s a turn, and up to half its bulks timed out.
 With a lighter client, the same requests on equally cold nodes were all answered. That fits a script which failed only when it had measured high, or shared its cores.

@@ -3,7 +3,7 @@
 Found by the outside check of f5f98ea.
 
 **How it showed.** Two of a shard's replicas were cut off for 25 s, in turn, and then the third was killed. A transaction on a fourth node failed with "no longer has the cut"
-(`repro/held_cut_lost_by_faults_in_turn.py`). And while one log entry was slow to apply, 104 of 123 queries failed so, with every node up (`repro/slow_entry_expires_newest_cut.py`, on f5f98ea).
+(`repro/fixed/held_cut_lost_by_faults_in_turn.py`). And while one log entry was slow to apply, 104 of 123 queries failed so, with every node up (`repro/fixed/slow_entry_expires_newest_cut.py`, on f5f98ea).
 
 **Cause.** Retention took silence for consent. A lease lapsed 20 s after it was last heard of, also if the replica was the one that could not hear. And only old cuts were leased, as if a young cut always had
 recent numbers. While a leader is stuck in an entry, new cuts keep the numbers from before it, which the shards that have taken their part passed long ago.

@@ -2,7 +2,7 @@
 
 Found by the outside check of f5f98ea.
 
-**How it showed.** `repro/far_assembler_gets_no_cuts.py`. With two sites 500 ms apart, there and back, an index that was written to got no cut at all. Its queries failed after 30 s, and health was green (promise 4).
+**How it showed.** `repro/fixed/far_assembler_gets_no_cuts.py`. With two sites 500 ms apart, there and back, an index that was written to got no cut at all. Its queries failed after 30 s, and health was green (promise 4).
 
 **Cause.** A bracket is at least a round trip to the assembler wide, and a leader that is written to without pause can vouch for none that is wider than its hold. The hold was capped at 200 ms plus five of the
 group's own round trips, so that a slow assembler could not slow every write until it was replaced. But a distant assembler is never replaced, and a group whose copies are close together refused it for good.
@@ -61,7 +61,7 @@ and 6.7 to 7.1 s if it was at the other.
 **Fix.** A replica that was asked nothing for a second longer than the next bracket is wide takes it that there was an election, and forgets the earlier widths. An assembler that merely turns slow leaves no such silence.
 And the hold goes at once to what a lasting width needs, where it doubled at each refusal. Only the hold's length changes, on which no cut's truth rests. That case now gives 4.5 to 5.2 s.
 
-**Test.** `DistantSitesTest.cutsResumeInTime…`, at 250 ms, gave 5.9 to 6.5 s without the fix. On real processes, `repro/next_assembler_is_far.py` has a busy leader that is far from the next assembler. At 500 ms its oldest cut
+**Test.** `DistantSitesTest.cutsResumeInTime…`, at 250 ms, gave 5.9 to 6.5 s without the fix. On real processes, `repro/fixed/next_assembler_is_far.py` has a busy leader that is far from the next assembler. At 500 ms its oldest cut
 went from 8.3 s, on bcb5404, to 4.1 and 4.5 s. It is kept at 300 ms, where it went from 5.8 to 3.4 s, which leaves room for busy cores.
 
 **Attacked.** In 108 stories the assembler was slow in either direction or both, paused or stuttering, by 300 to 2,500 ms, and no write took over 207 ms. Someone who had not written the fix ran 77 more, with and without it, also with lost packets

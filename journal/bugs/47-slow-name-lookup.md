@@ -2,7 +2,7 @@
 
 Found by the outside check of f5f98ea.
 
-**How it showed.** `repro/slow_name_lookup_stalls_all.py`. When a killed node's name took 10 s to fail to resolve, the other nodes stopped hearing each other for 12 s (promise 6).
+**How it showed.** `repro/fixed/slow_name_lookup_stalls_all.py`. When a killed node's name took 10 s to fail to resolve, the other nodes stopped hearing each other for 12 s (promise 6).
 
 **Cause.** Netty resolved the name as it connected, on the thread that carries a whole lane's traffic to every peer.
 

@@ -4,7 +4,7 @@ Found by the outside check of f5f98ea.
 
 ## A backup of documents that the index had accepted
 
-**How it showed.** `repro/backup_fails_on_accepted_data.py`: one document whose keys collide, or a name of 250 bytes, failed every backup of that index.
+**How it showed.** `repro/fixed/backup_fails_on_accepted_data.py`: one document whose keys collide, or a name of 250 bytes, failed every backup of that index.
 
 **Cause.** The tool's JSON parser refused a table of names with too many collisions, and a backup's files were named after the index, with an ending.
 
@@ -14,7 +14,7 @@ Found by the outside check of f5f98ea.
 
 ## A load whose first node was down
 
-**How it showed.** `repro/load_stops_if_first_node_is_down.py`: the load ended before it had sent a row.
+**How it showed.** `repro/fixed/load_stops_if_first_node_is_down.py`: the load ended before it had sent a row.
 
 **Cause.** Only bulks went to any node. The index was read, created and refreshed through one. A `GET` that settled a conflict stopped the load on a 503.
 
@@ -26,7 +26,7 @@ Found by the outside check of f5f98ea.
 
 ## A query whose list was longer than `max_terms_count`
 
-**How it showed.** `repro/query_fails_for_max_terms_count.py`: with 65,001 terms, a pattern over a document of 5 MB failed with 53200, and with 65,000 it did not.
+**How it showed.** `repro/fixed/query_fails_for_max_terms_count.py`: with 65,001 terms, a pattern over a document of 5 MB failed with 53200, and with 65,000 it did not.
 
 **Cause.** `CheckingScanner` evaluated the other conditions, and had the shard read their rows, in a fixed account of 16 MB.
 
@@ -36,7 +36,7 @@ Found by the outside check of f5f98ea.
 
 ## A join sent to a node with damaged files
 
-**How it showed.** `repro/rotten_replica_fails_query.py`: XX000, though two sound replicas had the cut.
+**How it showed.** `repro/fixed/rotten_replica_fails_query.py`: XX000, though two sound replicas had the cut.
 
 **Cause.** The planner sampled the coordinator's own shards directly, and so without the exchange's failover.
 

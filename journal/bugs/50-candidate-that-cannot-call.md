@@ -3,7 +3,7 @@
 Found by the outside check of f5f98ea.
 
 **How it showed.** One node of three was dead, and a second could answer the third but not call it, as behind a firewall that works one way. The groups that it had led saved no write until the link was mended
-(`repro/candidate_that_cannot_call_blocks_election.py written`).
+(`repro/fixed/candidate_that_cannot_call_blocks_election.py written`).
 
 **Cause.** It had logged a write that it could not send. So it refused its vote to the shorter log, and could ask for none itself. It cannot just give way, since what it alone holds may have been committed with the dead node.
 

@@ -2,7 +2,7 @@
 
 Found by the outside check of f5f98ea.
 
-**How it showed.** With the first request of each query dropped, some 27 were hedged. The next waited for its timeout, though two other replicas were idle (`repro/lost_request_waits_for_its_timeout.py`).
+**How it showed.** With the first request of each query dropped, some 27 were hedged. The next waited for its timeout, though two other replicas were idle (`repro/fixed/lost_request_waits_for_its_timeout.py`).
 
 **Cause.** Hedges come out of `RetryBudget`, which only first attempts earn. Lost ones earn nothing, so it ran dry.
 

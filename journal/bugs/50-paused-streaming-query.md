@@ -2,7 +2,7 @@
 
 Found by the outside check of f5f98ea.
 
-**How it showed.** After pauses of 43 and 53 s, a cursor's next fetch gave 58000, "no longer has the cut" (`repro/paused_node_fails_streaming_query.py`).
+**How it showed.** After pauses of 43 and 53 s, a cursor's next fetch gave 58000, "no longer has the cut" (`repro/fixed/paused_node_fails_streaming_query.py`).
 
 **Cause.** A paused node renews no lease, and its cut may have been too young to have one. Only a query that has given no row can [start again](../tail-latency.md).
 

@@ -3,7 +3,7 @@
 Found by the outside check of f5f98ea.
 
 **How it showed.** Among 18 nodes, `refresh=wait_for` returned at once after a relay was killed, and a sound node below it then answered without the write
-(`repro/wait_for_skips_nodes_below_dead_relay.py`).
+(`repro/fixed/wait_for_skips_nodes_below_dead_relay.py`).
 
 **Cause.** The question whether a cut has arrived goes down a tree. A relay's failure counted as the answer of its whole branch.
 

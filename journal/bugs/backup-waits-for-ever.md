@@ -6,6 +6,6 @@
 
 **The fix.** It fails after three minutes without a byte, which is as long as `load` waits.
 
-**The test.** `repro/backup_waits_for_a_hung_node_for_ever.py` fails without the fix. It takes those three minutes, so there is none in `bin/test`.
+**The test.** `repro/guards/backup_waits_for_a_hung_node_for_ever.py` fails without the fix. It takes those three minutes, so there is none in `bin/test`.
 
 **The cost.** A backup whose node is paused for longer must start again, where it used to go on.

@@ -13,7 +13,7 @@ Found by a model's reading of the code, and staged in a simulation.
 - Its group was replaced by an empty one.
 
 **A loss that the fix brought.** It missed that the deletes of `_delete_by_query` name a number and no term. A model's independent test had one delete a version that a salvage had given that number
-(`repro/waiting_sweep_outlasts_an_accepted_loss.py`). They now fail too.
+(`repro/fixed/waiting_sweep_outlasts_an_accepted_loss.py`). They now fail too.
 
 **The test.** `CallAcrossEpochsTest`.
 

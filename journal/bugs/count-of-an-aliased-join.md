@@ -1,6 +1,6 @@
 # `count(j.*)` over a join with an alias was short
 
-**How it showed.** An independent check of the clients found it (`repro/count_of_an_aliased_join_is_short.py`). `SELECT count(j.*) FROM (a RIGHT JOIN b ON a.id = b.id) j` gave 2, where PostgreSQL gives 5.
+**How it showed.** An independent check of the clients found it (`repro/fixed/count_of_an_aliased_join_is_short.py`). `SELECT count(j.*) FROM (a RIGHT JOIN b ON a.id = b.id) j` gave 2, where PostgreSQL gives 5.
 
 **Cause.** `count(t.*)` counts the `_id` of `t`. An alias of a join has the hidden columns of all its indices, and the first `_id` was taken.
 

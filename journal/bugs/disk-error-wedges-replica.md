@@ -1,6 +1,6 @@
 # A brief disk error left a replica closed for good
 
-**How it showed.** An independent check of the core found it (`repro/brief_disk_error_wedges_replica.py`). A read of a log file failed while its replica was being closed. One core spun, the close never returned,
+**How it showed.** An independent check of the core found it (`repro/fixed/brief_disk_error_wedges_replica.py`). A read of a log file failed while its replica was being closed. One core spun, the close never returned,
 and the replica stayed closed until the node was restarted. The other cases were found by reading Ratis 3.3.0. The second and third were then staged. The last two were not: their tests check the mechanism.
 
 **The causes.**

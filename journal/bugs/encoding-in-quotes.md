@@ -1,6 +1,6 @@
 # asyncpg could not connect
 
-**How it showed.** An independent check of the clients found it (`repro/asyncpg_cannot_connect.py`). That driver asks for the `client_encoding` `'utf-8'`, with the quotes, and got 0A000.
+**How it showed.** An independent check of the clients found it (`repro/fixed/asyncpg_cannot_connect.py`). That driver asks for the `client_encoding` `'utf-8'`, with the quotes, and got 0A000.
 
 **Cause.** PostgreSQL ignores punctuation in an encoding's name, and we allowed only one hyphen.
 

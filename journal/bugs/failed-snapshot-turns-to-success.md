@@ -9,7 +9,7 @@ A listing that cannot write says that the snapshot is in progress, and why.
 
 A first fix had one flag for each side. A listing that saw the maker's could not decide, so a snapshot whose maker died in its last step stayed in progress (K23).
 
-The second let the bug back in, as a model's independent test showed (`repro/failed_snapshot_turns_to_success_again.py`). With the maker up and the store full, a listing said failed though nothing was agreed. It now says so only if the maker has proposed no success. The test is `WholeCopiesTest.aSnapshotThatMayYetSucceed…`.
+The second let the bug back in, as a model's independent test showed (`repro/fixed/failed_snapshot_turns_to_success_again.py`). With the maker up and the store full, a listing said failed though nothing was agreed. It now says so only if the maker has proposed no success. The test is `WholeCopiesTest.aSnapshotThatMayYetSucceed…`.
 
 **Tests.** `ArchiveSimulationTest.aSnapshotThatIsGivenUpAtAnyStepIsNeverASuccess` and `aMakerThatDiesAtAnyStep…`.
 

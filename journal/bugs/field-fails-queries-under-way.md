@@ -1,6 +1,6 @@
 # A new field failed the queries that were under way
 
-**How it showed.** Two checks found it apart, one of the document API and one of the clients (`repro/new_field_fails_queries_under_way.py`). If a field was added between
+**How it showed.** Two checks found it apart, one of the document API and one of the clients (`repro/fixed/new_field_fails_queries_under_way.py`). If a field was added between
 the planning of a `SELECT *` and its cut, the query got 0A000, "cached plan must not change result type". Twenty fields failed 16 queries over HTTP and 19 in the extended protocol.
 
 **The cause.** Every statement that was prepared counted as described, so its columns could not change, and its plan had to fit the mapping at its cut. PostgreSQL has both rules,

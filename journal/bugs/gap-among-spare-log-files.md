@@ -1,6 +1,6 @@
 # One failed deletion of a log file left an index red
 
-**How it showed.** An independent check of the core found it (`repro/failed_log_deletion_leaves_index_red.py`). One `unlink` of an old log file failed. At the next start the replica counted as damaged,
+**How it showed.** An independent check of the core found it (`repro/fixed/failed_log_deletion_leaves_index_red.py`). One `unlink` of an old log file failed. At the next start the replica counted as damaged,
 and an index without replicas stayed red with every write on its disk. With replicas, it would have used up the one disk that may be lost.
 
 **The cause.** Ratis ignores a failed deletion, and later deletes the files after it. `LogFolder` took every gap for corruption, though this one lay wholly before the checkpoint.

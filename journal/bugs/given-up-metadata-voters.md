@@ -2,7 +2,7 @@
 
 This was open at ba9da66c. [Histories](../histories.md) closed it: the two may go on, but need not merge.
 
-**How it shows.** The last check of the promises found it, in seed 801 (`repro/metadata_loss_undoes_later_deletion.py`). A node that was cut off took the override. The others still had their majority, and acknowledged the deletion of an index
+**How it shows.** The last check of the promises found it, in seed 801 (`repro/fixed/metadata_loss_undoes_later_deletion.py`). A node that was cut off took the override. The others still had their majority, and acknowledged the deletion of an index
 a moment before they heard of it. The index then came back, and was red until it was deleted again. By reading, any other change that they acknowledge is undone too.
 
 **Cause.** The override goes on with the survivors' log, and the later era wins when the two sides meet.

@@ -1,6 +1,6 @@
 # A new index waited for a node whose disk hung
 
-**How it showed.** An independent check of the fixes to closing found it, and saw the same on bcb5404 (`repro/new_index_waits_for_hung_disk.py`). With one hung disk among three nodes, a new index took no write for about 58 s. Nothing was lost, and existing indices went on.
+**How it showed.** An independent check of the fixes to closing found it, and saw the same on bcb5404 (`repro/fixed/new_index_waits_for_hung_disk.py`). With one hung disk among three nodes, a new index took no write for about 58 s. Nothing was lost, and existing indices went on.
 
 **The cause.** A new group needs every voter, and the node stays listed as up. `StalledIndices` replaces a group that does not start, but only by one with as many voters, and among three nodes there is none.
 The wait ended when the planner gave the node up, after `--rebuild-after`. A disk whose syncs take 1.2 or 2 s is never given up, and there an index took from 41 s to over 75 s.

@@ -2,12 +2,12 @@
 
 **Found by** the developers, by reading.
 
-**How it showed.** A voter that was cut off for 7 s took the command, and began a second history (`repro/override_beside_a_living_majority.py brief`). So did one that reached the leader through a fourth node (`partial`).
+**How it showed.** A voter that was cut off for 7 s took the command, and began a second history (`repro/open/override_beside_a_living_majority.py brief`). So did one that reached the leader through a fourth node (`partial`).
 
 **Cause.** Two seconds of silence on its own direct links counted as death.
 
 **Fix.** The command waits until its node's lease on queries has lapsed. Meanwhile, and once afterwards, it asks every node in reach for a state that a quorum has just confirmed. Any such state refuses it.
-At first each node had 1 s to answer, and a model's independent test split a cluster over a slower link (`repro/override_beside_a_slow_majority.py`).
+At first each node had 1 s to answer, and a model's independent test split a cluster over a slower link (`repro/fixed/override_beside_a_slow_majority.py`).
 
 **Test.** `TwoHistoriesTest.anOverrideDuringABriefPartitionChangesNothing`. Only the script has a fourth node.
 

@@ -1,6 +1,6 @@
 # Nodes with different time zone rules disagreed in silence (K18)
 
-Found by the developers, by reading. `repro/zone_rules_follow_the_jdk.py` runs a node on a JDK with altered rules.
+Found by the developers, by reading. `repro/fixed/zone_rules_follow_the_jdk.py` runs a node on a JDK with altered rules.
 
 **The cause.** Documents and queries take a region's rules from each node's JDK, and nothing compared those.
 

@@ -15,6 +15,6 @@ find a third more than all sessions keep, or a seventh for a modest user. The al
 
 **Left.** Roles do not limit connections or writes, and do not promise to.
 
-**K33.** `repro/largest_requests.py` sends 18 shapes of request in four sizes, from eight clients at once, to a node of 256 MB. The node answered all, and gave back its charges.
+**K33.** `repro/fixed/largest_requests.py` sends 18 shapes of request in four sizes, from eight clients at once, to a node of 256 MB. The node answered all, and gave back its charges.
 It compares no allocation with its charge, which `TreeSizeTest`, `SourceFilterTest` and `BulkParserTest` do for their parts. A bulk [no longer keeps](k60-large-bulk-is-refused.md) an uncharged copy.
 The other uses that [lie in the slack](32-memory-charged-to-nothing.md) are as they were.

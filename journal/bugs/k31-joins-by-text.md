@@ -12,7 +12,7 @@ That is about a real node's heap for each order, but its segments are as large a
 | six of `spend` at a named cut | a count took 10.8 s, and up to three failed | at most 0.09 s, and none failed |
 | all orders to all suppliers at a named cut | 429, or had not ended after 40 s | 45 s |
 
-`repro/joins_by_text_crowd_out_others.py` shows the refusals. No node ran out of heap, before or after, so the deaths of K32 are still not reproduced.
+`repro/fixed/joins_by_text_crowd_out_others.py` shows the refusals. No node ran out of heap, before or after, so the deaths of K32 are still not reproduced.
 
 **Causes and fixes.**
 
@@ -31,4 +31,4 @@ That is about a real node's heap for each order, but its segments are as large a
 
 **What failed.** With only the 12%, and the join index's keys in 43% of the pool, some of four or six such joins at once got 429, and the join of everything did after 93 s. With the 18% all were answered.
 
-**Left.** A join at a named cut still reads its large segments whole for each batch of keys. `repro/named_cut_reads_all_for_each_batch.py` is expected to fail. Nothing was run at real size.
+**Left.** A join at a named cut still reads its large segments whole for each batch of keys. `repro/open/named_cut_reads_all_for_each_batch.py` is expected to fail. Nothing was run at real size.

@@ -23,4 +23,4 @@ and the metadata changed leaders five times on the way.
 
 Neither steadies the leader or unloads it, so neither was kept. A real cure would pass polls through a tree, which is another protocol.
 
-**Test.** `CrowdTest` has 200 simulated nodes, and passes. `repro/many_nodes_never_open_index.py` needs some 400 GB at the bug's size, and was not run.
+**Test.** `CrowdTest` has 200 simulated nodes, and passes. `repro/open/many_nodes_never_open_index.py` needs some 400 GB at the bug's size, and was not run.

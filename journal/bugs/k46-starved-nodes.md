@@ -7,7 +7,7 @@ Found by the developers, in [their runs of the promises](../promise-runs.md). **
 **The control.** Nobody had run such a load without the fault. `slow-disk:0` does nothing, and is judged as a fault is. These are single runs of untrained nodes on three cores, which were 95 to 100% busy under the load:
 
 ```sh
-repro/promise_check.py --seed 11105 --nodes 5 --heap 768m --load .05 --beside features,schema --faults FAULT@assembler
+repro/checks/promise_check.py --seed 11105 --nodes 5 --heap 768m --load .05 --beside features,schema --faults FAULT@assembler
 ```
 
 | fault | p99 of the age while healthy | oldest cut | writes stalled | well after | broken |

@@ -25,7 +25,7 @@ We also ran 300 random stories of five scans among 48 nodes, with one group and 
 
 Those three had fan-outs of 2 or 3 and at least 15 nodes away, and took up to 10.7 s from the scan's start. We take it that a relay first gave a page of the sound groups, which starts the clock again, but did not trace them.
 
-**On real processes.** `repro/lost_shard_hangs_among_small_nodes.py` pauses a shard's replicas among 17 small nodes. On c2731c67 the query had no answer after 30 s. It now fails after 8.2 s, and names the shard.
+**On real processes.** `repro/fixed/lost_shard_hangs_among_small_nodes.py` pauses a shard's replicas among 17 small nodes. On c2731c67 the query had no answer after 30 s. It now fails after 8.2 s, and names the shard.
 So few nodes use no relays for a scan, and that part has run only in simulation.
 
 **Cost.** Among late nodes, some scans of a lost shard used to fail after 4 to 7 s, and now take 8. Among small nodes, a scan whose replicas all say nothing for 8 s now fails, as among larger ones. After a second of that,

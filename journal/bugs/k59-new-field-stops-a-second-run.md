@@ -12,14 +12,14 @@ Found by the developers, by reading.
 
 ## Large inputs, aliases and views
 
-The second run also gave up after 5 million rows (`repro/k59_second_run_gives_up.py`), and if an alias or a view had changed. It now has no bound but the timeout, and is planned by the first run's names too.
+The second run also gave up after 5 million rows (`repro/fixed/k59_second_run_gives_up.py`), and if an alias or a view had changed. It now has no bound but the timeout, and is planned by the first run's names too.
 `RowByRowTest.aSecondRunTakesAnyNumberOfRows` replaces a test that required the error, and `SessionPlansTest.aSecondRunHasTheAliasesOfTheFirst` is new.
 
 **The cost.** A real error that few rows of a large table have now takes longer to come. Six million rows took 2 to 3 s. A timeout names the first run's error.
 
 ## An error after 16 MB
 
-It stood, since rows had been sent (`repro/k59_error_after_a_large_answer.py`).
+It stood, since rows had been sent (`repro/fixed/k59_error_after_a_large_answer.py`).
 
 **The fix.** A statement whose subqueries can fail late keeps a count and a 64-bit digest of the rows that it has sent. The second run takes over if it begins with those very rows, in any order. The client then has exactly that run's answer.
 
@@ -27,7 +27,7 @@ It stood, since rows had been sent (`repro/k59_error_after_a_large_answer.py`).
 
 **The cost.** Such statements hash each row, and a real late error comes only after a second run. Neither was timed. An idle cursor keeps one batch after such an error.
 
-**Left.** If the second run begins with other rows, the error stands. Shards answer in no fixed order (`SentRowsTest.expectedToFail…`), though `repro/k59_error_in_an_unordered_answer.py`, which failed before, passed its one run with 16 shards on one node. These ways were weighed, and none was built:
+**Left.** If the second run begins with other rows, the error stands. Shards answer in no fixed order (`SentRowsTest.expectedToFail…`), though `repro/open/k59_error_in_an_unordered_answer.py`, which failed before, passed its one run with 16 shards on one node. These ways were weighed, and none was built:
 
 | option | against it |
 | --- | --- |

@@ -1,6 +1,6 @@
 # `cluster stop` missed the nodes of a start that was killed
 
-**How it showed.** An independent check of the operator's tools found it (`repro/killed_start_leaves_nodes_that_stop_misses.py`). `cluster start` was killed just after it had launched nodes. `cluster stop` then said "stopped", and left them running.
+**How it showed.** An independent check of the operator's tools found it (`repro/fixed/killed_start_leaves_nodes_that_stop_misses.py`). `cluster start` was killed just after it had launched nodes. `cluster stop` then said "stopped", and left them running.
 
 **The cause.** Pids were written to `cluster.json` only after all nodes had been launched, and a node is found by its pid.
 

@@ -2,7 +2,7 @@
 
 This is K51. It is [fixed](#the-old-leader-vouches-until-its-heir-serves).
 
-**How it shows.** Found by `repro/promise_check.py`, in seed 502: the p99 of `age_ms` was 1.9 s, all from one second in which a node that had returned got its leads back (promise 4).
+**How it shows.** Found by `repro/checks/promise_check.py`, in seed 502: the p99 of `age_ms` was 1.9 s, all from one second in which a node that had returned got its leads back (promise 4).
 
 **Cause.** A cut needs every group at one instant. Nobody vouches for a group from its leader's vote until its heir is ready. The rounds of the 200 ms before are lost too, as they are asked too late, and the first good round takes
 some 400 ms more. So cuts age by about 0.7 s more than the election takes, and one of over 0.8 s breaks the promise.

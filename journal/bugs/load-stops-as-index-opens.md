@@ -1,6 +1,6 @@
 # `load` stopped if a node died while its index opened
 
-**How it showed.** An independent check of the operator's tools found it (`repro/load_stops_if_node_dies_as_index_is_made.py`). `load` was given three nodes, and the first was killed while it created the index. The command ended having loaded nothing.
+**How it showed.** An independent check of the operator's tools found it (`repro/fixed/load_stops_if_node_dies_as_index_is_made.py`). `load` was given three nodes, and the first was killed while it created the index. The command ended having loaded nothing.
 
 **The cause.** Rows were sent again for three minutes, but the steps before and after them tried each node once. The other two said 503 until the new index's groups had been replaced.
 

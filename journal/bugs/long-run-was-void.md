@@ -1,6 +1,6 @@
 # Half an hour at full load was called void
 
-**The run.** `repro/soak.py 1800 --seed 2601` on 017985a9: 300 joins and 20,000 writes a second on six nodes, with three kills, three pauses and three partitions of 40 s each, and a drain.
+**The run.** `repro/checks/soak.py 1800 --seed 2601` on 017985a9: 300 joins and 20,000 writes a second on six nodes, with three kills, three pauses and three partitions of 40 s each, and a drain.
 The nodes, the generator and its relays shared 20 cores of a busy machine, where the reference set-up has 32. It was run once.
 
 - **The nodes stayed level.** From the second quarter to the last, their memory went from 20.9 to 21.3 GB, threads from 1,778 to 1,782, files from 2,241 to 2,271 and disk from 7.6 to 7.5 GB. The drain finished in 144 s.

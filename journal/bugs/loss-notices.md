@@ -3,10 +3,10 @@
 *The [write lease](../write-lease.md) has since replaced the notices, whose code is in ba9da66c, and closed what they left.*
 
 **How it showed.** The checks of [the fix for late overrides](late-force.md#left-open) found two cases. In both, a hung node woke while the metadata had no leader, and 18 of the 47 writes that it then acknowledged were set aside.
-- `repro/stuck_accept_data_loss_empties_returned_index.py`. The command's entry waited in a leader without a majority, and was applied later.
-- `repro/given_up_node_acknowledges_writes.py`. The command had answered 200.
+- `repro/fixed/stuck_accept_data_loss_empties_returned_index.py`. The command's entry waited in a leader without a majority, and was applied later.
+- `repro/fixed/given_up_node_acknowledges_writes.py`. The command had answered 200.
 
-Two voters of three that wake together did the same: 23 of 82 on bcb5404 (`repro/woken_replicas_were_given_up.py quorum`).
+Two voters of three that wake together did the same: 23 of 82 on bcb5404 (`repro/fixed/woken_replicas_were_given_up.py quorum`).
 
 **The cause.** The node could learn of the override only from the metadata, though the nodes beside it had taken part in the command.
 

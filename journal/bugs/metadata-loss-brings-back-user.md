@@ -2,7 +2,7 @@
 
 *This has since been closed in the way that is rejected below: [users fail closed](../write-lease.md#users-fail-closed).*
 
-**How it shows.** An independent check of the operator's tools found it (`repro/metadata_loss_brings_back_deleted_user.py`). A user is deleted while one of three nodes is down. The other two are then lost, and the override goes on with the third.
+**How it shows.** An independent check of the operator's tools found it (`repro/fixed/metadata_loss_brings_back_deleted_user.py`). A user is deleted while one of three nodes is down. The other two are then lost, and the override goes on with the third.
 The user can log in and write again. By reading, an old password or right returns in the same way. No document said so.
 
 **Cause.** Users are in the metadata, and the override goes on with the survivor's log, which ends before the deletion.

@@ -3,7 +3,7 @@
 Found by the developers, in their own tests and reviews.
 
 **How it showed.** A single node grew to three, and the metadata's new voters were slow to open. An index got its three replicas and acknowledged a write. After a power cut the first node
-had an old disk. Health was green, and the index was gone (`repro/growing_cluster_forgets_index.py`). That is one lost disk, which promise 5 covers.
+had an old disk. Health was green, and the index was gone (`repro/fixed/growing_cluster_forgets_index.py`). That is one lost disk, which promise 5 covers.
 
 **The cause.** Indices and the metadata grew side by side. While the metadata has one voter, nothing but that disk says which indices exist, and where.
 

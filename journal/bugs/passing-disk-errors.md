@@ -1,12 +1,12 @@
 # Cuts aged beside a disk with passing errors
 
-**How it showed.** The check of the promises saw a cut of 5.2 s in seed 641 and one of 8.1 s in seed 700, both beside `flaky-disk`. The check that ran the second found the cause, and wrote `repro/passing_disk_errors_age_cuts.py`.
+**How it showed.** The check of the promises saw a cut of 5.2 s in seed 641 and one of 8.1 s in seed 700, both beside `flaky-disk`. The check that ran the second found the cause, and wrote `repro/fixed/passing_disk_errors_age_cuts.py`.
 
 **Cause.** Each error stops one replica. If that led, its group is silent until an election. The node kept its other leads, since it judged its disk only by its own probes, which mostly succeeded.
 So groups fell silent in turn, and for seconds no round had all the indices of a query.
 
 **Fix.** An error that stops a replica counts against the disk for 10 s, as a sync of 1.4 s would ([`OwnDisk`](../../net/src/main/java/io/cutline/net/health/OwnDisk.java)). So the node gives up all its leads at the first error, as it does
-[for a slow disk](../../docs/failures.md), and gets none back for 30 s more. Where the other voters' disks err too, no lead moves. A damaged file does not count.
+[for a slow disk](../../docs/operating/failures.md), and gets none back for 30 s more. Where the other voters' disks err too, no lead moves. A damaged file does not count.
 
 **Tests.** `DamageTest.anErrorThatStopsAReplica…` failed without the fix. `OwnDiskTest` has one disk that errs, and three.
 

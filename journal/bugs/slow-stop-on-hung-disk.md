@@ -6,7 +6,7 @@
 
 **The fix.** It waits 14 s, which include the emptying of the log's queue.
 
-**The test.** `repro/sigterm_on_hung_disk_outlasts_limit.py` fails without the fix. It needs root and a quiet machine, so there is none in `bin/test`.
+**The test.** `repro/guards/sigterm_on_hung_disk_outlasts_limit.py` fails without the fix. It needs root and a quiet machine, so there is none in `bin/test`.
 
 **The cost.** A close has a second less for its checkpoints, whose entries are then replayed at the next start.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** The independent check of the promises found it, once, in seed 641. An index grew from one replica to three, all nodes lost power, and the one that had had the only replica lost its disk.
 It was sent a snapshot, elected itself, committed an entry of its own, and never followed the leader again. Its log then looked newer than its peers'.
-The check of the first fix staged the same with the joint voters of the first step of growth, and with a restart of the other two: all 100 acknowledged writes were lost, in three runs of three (`repro/snapshot_says_half_grown.py`).
+The check of the first fix staged the same with the joint voters of the first step of growth, and with a restart of the other two: all 100 acknowledged writes were lost, in three runs of three (`repro/fixed/snapshot_says_half_grown.py`).
 
 **The cause.** A snapshot goes with the voters that its sender has applied. A leader that has just started may have applied no more than its checkpoint, from when the receiver was alone. Ratis elects a lone voter without asking anybody, so the gate could not stop it.
 Entries of the log were already rewritten for that reason (`Voters.standInFor`), and snapshots had been overlooked.

@@ -1,6 +1,6 @@
 # One node's stalled log stopped all SQL
 
-**How it showed.** An independent check of the core found it (`repro/stalled_log_reader_stops_all_sql.py`). Whatever read the log of the metadata's leader stopped reading. After that node's next line,
+**How it showed.** An independent check of the core found it (`repro/fixed/stalled_log_reader_stops_all_sql.py`). Whatever read the log of the metadata's leader stopped reading. After that node's next line,
 every query to every node failed for as long as the stall lasted, against promise 6.
 
 **The cause.** A line was written on the thread that logged it, here the one that answers the nodes' polls. Raft's threads went on, so the node kept its lead, and every lease lapsed.

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # One machine's part in a benchmark on many. Nobody talks to a server while it is timed, since on one core that alone
-# shows in the p99: each samples its own CPU, and brings on its own faults by the wall clock. See docs/benchmark.md.
+# shows in the p99: each samples its own CPU, and brings on its own faults by the wall clock. See docs/internals/benchmark.md.
 #
 # Usage: step.sh SETTINGS STEP
 #

@@ -6,7 +6,6 @@ import io.cutline.cluster.admin.MetadataRescue;
 import io.cutline.cluster.admin.StatusCollector;
 import io.cutline.cluster.admin.Upgrade;
 import io.cutline.cluster.data.DataService;
-import io.cutline.cluster.data.Documents;
 import io.cutline.cluster.data.LedgerChecks;
 import io.cutline.cluster.data.WriteGate;
 import io.cutline.cluster.discovery.Discovery;
@@ -27,6 +26,7 @@ import io.cutline.cluster.meta.OlderMetadata;
 import io.cutline.cluster.recovery.ReplicaCalls;
 import io.cutline.cluster.recovery.ReplicaManager;
 import io.cutline.cluster.recovery.StartCheck;
+import io.cutline.cluster.write.Documents;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.memory.MemoryPool;
@@ -37,18 +37,19 @@ import io.cutline.core.rpc.ThreadScheduler;
 import io.cutline.core.rpc.Transport;
 import io.cutline.core.settings.NodeSetting;
 import io.cutline.core.settings.NodeSettings;
+import io.cutline.metadata.Incarnation;
+import io.cutline.metadata.MetadataBlob;
+import io.cutline.metadata.MetadataView;
+import io.cutline.metadata.NodeInfo;
 import io.cutline.net.health.Detours;
 import io.cutline.net.health.PairDetours;
 import io.cutline.net.health.PeerHealth;
 import io.cutline.net.health.SecondClock;
-import io.cutline.net.state.Catalog;
-import io.cutline.net.state.Incarnation;
-import io.cutline.net.state.MetadataBlob;
-import io.cutline.net.state.NodeInfo;
 import io.cutline.net.transport.NettyTransport;
 import io.cutline.raft.RaftSettings;
 import io.cutline.raft.RatisHost;
 import io.cutline.shard.ProjectionMode;
+import io.cutline.shard.store.JoinIndexProvider;
 import io.cutline.shard.store.LuceneShardStore;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
@@ -98,7 +99,12 @@ public final class ClusterNode implements AutoCloseable {
     private final CompletableFuture<String> mustRestart = new CompletableFuture<>();
     private final AtomicBoolean closed = new AtomicBoolean();
 
-    private ClusterNode(NodeConfig config, LedgerChecks.Reader ledger, MeterRegistry meters, Deque<AutoCloseable> parts)
+    private ClusterNode(
+            NodeConfig config,
+            JoinIndexProvider.Factory joins,
+            LedgerChecks.Reader ledger,
+            MeterRegistry meters,
+            Deque<AutoCloseable> parts)
             throws IOException {
         this.parts = parts;
         NodeInfo self = new NodeInfo(
@@ -113,7 +119,7 @@ public final class ClusterNode implements AutoCloseable {
         DataFolder folder = own(DataFolder.open(config.data(), config.name()));
         OlderMetadata.requireReadable(folder);
         transport = own(new NettyTransport(config.name(), config.bind(), config.tls()));
-        shardStore = own(new LuceneShardStore(ProjectionMode.inForce(), memory, cpu, System::nanoTime));
+        shardStore = own(new LuceneShardStore(ProjectionMode.inForce(), joins, memory, cpu, System::nanoTime));
         shardStore.saveJoinIndicesIn(folder.joinIndices());
         Scheduler pings = own(new ThreadScheduler("pings"));
         health = new PeerHealth(transport, pings);
@@ -246,11 +252,12 @@ public final class ClusterNode implements AutoCloseable {
      *
      * @throws IOException with a message for the operator, if the folder or the port cannot be used
      */
-    public static ClusterNode start(NodeConfig config, LedgerChecks.Reader ledger, MeterRegistry meters)
+    public static ClusterNode start(
+            NodeConfig config, JoinIndexProvider.Factory joins, LedgerChecks.Reader ledger, MeterRegistry meters)
             throws IOException {
         Deque<AutoCloseable> parts = new ArrayDeque<>();
         try {
-            return new ClusterNode(config, ledger, meters, parts);
+            return new ClusterNode(config, joins, ledger, meters, parts);
         } catch (IOException | RuntimeException e) {
             closeAll(parts);
             throw e;
@@ -327,7 +334,7 @@ public final class ClusterNode implements AutoCloseable {
         return detours;
     }
 
-    public Catalog catalog() {
+    public MetadataView catalog() {
         return catalog;
     }
 

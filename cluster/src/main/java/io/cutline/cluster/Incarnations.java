@@ -1,7 +1,7 @@
 package io.cutline.cluster;
 
 import com.google.common.hash.Hashing;
-import io.cutline.net.state.Incarnation;
+import io.cutline.metadata.Incarnation;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;

@@ -1,6 +1,6 @@
 package io.cutline.cluster;
 
-import io.cutline.net.state.NodeTraits;
+import io.cutline.metadata.NodeTraits;
 import io.cutline.net.transport.PeerTls;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;

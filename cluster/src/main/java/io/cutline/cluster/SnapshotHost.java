@@ -2,8 +2,8 @@ package io.cutline.cluster;
 
 import io.cutline.cluster.data.Seed;
 import io.cutline.cluster.disk.DataFolder;
-import io.cutline.net.state.GroupInfo;
-import io.cutline.net.state.IndexInfo;
+import io.cutline.metadata.GroupInfo;
+import io.cutline.metadata.IndexInfo;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;

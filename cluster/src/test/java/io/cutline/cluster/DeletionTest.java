@@ -10,11 +10,11 @@ import static org.assertj.core.api.Assumptions.assumeThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import io.cutline.cluster.data.ForgottenReplica;
-import io.cutline.net.state.Deletion;
-import io.cutline.net.state.GroupInfo;
-import io.cutline.net.state.IndexInfo;
-import io.cutline.net.state.IndexSettings;
-import io.cutline.net.state.Learners;
+import io.cutline.metadata.Deletion;
+import io.cutline.metadata.GroupInfo;
+import io.cutline.metadata.IndexInfo;
+import io.cutline.metadata.IndexSettings;
+import io.cutline.metadata.Learners;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -7,11 +7,11 @@ import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import io.cutline.cluster.meta.Command;
 import io.cutline.cluster.meta.MetadataClient;
-import io.cutline.net.state.GroupChange;
-import io.cutline.net.state.GroupInfo;
-import io.cutline.net.state.Health;
-import io.cutline.net.state.IndexInfo;
-import io.cutline.net.state.IndexSettings;
+import io.cutline.metadata.GroupChange;
+import io.cutline.metadata.GroupInfo;
+import io.cutline.metadata.Health;
+import io.cutline.metadata.IndexInfo;
+import io.cutline.metadata.IndexSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
-import io.cutline.net.state.GroupInfo;
-import io.cutline.net.state.Health;
+import io.cutline.metadata.GroupInfo;
+import io.cutline.metadata.Health;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

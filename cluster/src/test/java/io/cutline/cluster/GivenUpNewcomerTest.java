@@ -7,9 +7,9 @@ import static io.cutline.cluster.TestCluster.throughout;
 
 import io.cutline.cluster.meta.Command;
 import io.cutline.cluster.meta.MetadataClient;
-import io.cutline.net.state.GroupChange;
-import io.cutline.net.state.GroupInfo;
-import io.cutline.net.state.Health;
+import io.cutline.metadata.GroupChange;
+import io.cutline.metadata.GroupInfo;
+import io.cutline.metadata.Health;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -6,10 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import io.cutline.cluster.data.LedgerChecks;
-import io.cutline.net.state.GroupInfo;
-import io.cutline.net.state.Health;
-import io.cutline.net.state.IndexInfo;
-import io.cutline.net.state.MetadataBlob;
+import io.cutline.metadata.GroupInfo;
+import io.cutline.metadata.Health;
+import io.cutline.metadata.IndexInfo;
+import io.cutline.metadata.MetadataBlob;
 import io.cutline.shard.Write;
 import io.cutline.shard.WriteResult;
 import java.io.IOException;

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import io.cutline.cluster.data.LastWrite;
-import io.cutline.net.state.GroupInfo;
+import io.cutline.metadata.GroupInfo;
 import io.cutline.raft.recovery.Machine;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -9,10 +9,10 @@ import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import io.cutline.cluster.data.LocalShards;
 import io.cutline.core.rpc.BootClock;
-import io.cutline.net.state.GroupInfo;
-import io.cutline.net.state.Health;
-import io.cutline.net.state.IndexInfo;
-import io.cutline.net.state.IndexSettings;
+import io.cutline.metadata.GroupInfo;
+import io.cutline.metadata.Health;
+import io.cutline.metadata.IndexInfo;
+import io.cutline.metadata.IndexSettings;
 import io.cutline.shard.Shard;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -4,11 +4,11 @@ import static io.cutline.cluster.TestCluster.MAPPING;
 import static io.cutline.cluster.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cutline.net.state.AliasChange;
-import io.cutline.net.state.AliasWrites;
-import io.cutline.net.state.Catalog;
-import io.cutline.net.state.IndexInfo;
-import io.cutline.net.state.IndexSettings;
+import io.cutline.metadata.AliasChange;
+import io.cutline.metadata.AliasWrites;
+import io.cutline.metadata.IndexInfo;
+import io.cutline.metadata.IndexSettings;
+import io.cutline.metadata.MetadataView;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -26,7 +26,7 @@ class NewAliasTest {
             cluster.awaitGreen();
             // So the index has no replica there to wait for.
             cluster.admin().drain(TestCluster.name(3), true).join();
-            Catalog unaware = cluster.node(3).catalog();
+            MetadataView unaware = cluster.node(3).catalog();
             unaware.leased().join();
             cluster.crash(3);
 

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import io.cutline.core.access.Rights;
-import io.cutline.net.state.Health;
+import io.cutline.metadata.Health;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -6,7 +6,7 @@ import static io.cutline.cluster.TestCluster.throughout;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
-import io.cutline.net.state.Health;
+import io.cutline.metadata.Health;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -8,14 +8,15 @@ import io.cutline.cluster.meta.MetadataClient;
 import io.cutline.core.access.Rights;
 import io.cutline.core.data.FieldType;
 import io.cutline.core.data.Mapping;
-import io.cutline.net.state.Admin;
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.GroupInfo;
-import io.cutline.net.state.Health;
-import io.cutline.net.state.IndexSettings;
-import io.cutline.net.state.NodeTraits;
+import io.cutline.metadata.Admin;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.GroupInfo;
+import io.cutline.metadata.Health;
+import io.cutline.metadata.IndexSettings;
+import io.cutline.metadata.NodeTraits;
 import io.cutline.shard.Write;
 import io.cutline.shard.WriteResult;
+import io.cutline.shard.store.JoinIndexProvider;
 import io.cutline.simulation.Stalls;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
@@ -154,7 +155,7 @@ final class TestCluster implements AutoCloseable {
                 rebuildAfter,
                 writeLease,
                 Optional.empty());
-        running.put(node, ClusterNode.start(config, _ -> floors, new SimpleMeterRegistry()));
+        running.put(node, ClusterNode.start(config, JoinIndexProvider.NONE, _ -> floors, new SimpleMeterRegistry()));
         if (!founded && IntStream.range(0, seeds.size()).allMatch(running::containsKey)) {
             founded = true;
             node(node).found(PATIENCE);

@@ -3,9 +3,9 @@ package io.cutline.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.cutline.cluster.data.Documents;
+import io.cutline.cluster.write.Documents;
 import io.cutline.core.ErrorCode;
-import io.cutline.net.state.IndexInfo;
+import io.cutline.metadata.IndexInfo;
 import io.cutline.shard.Lookup;
 import io.cutline.shard.Write;
 import java.io.IOException;

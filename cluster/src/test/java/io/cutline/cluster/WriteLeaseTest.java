@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import io.cutline.core.access.Rights;
-import io.cutline.net.state.Catalog;
+import io.cutline.metadata.MetadataView;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -44,7 +44,7 @@ class WriteLeaseTest {
     void aReplicaIsGivenUpOnlyWhenItsNodesLeaseHasLapsed() throws IOException {
         try (TestCluster cluster = new TestCluster(root, 3).start(0, 1, 2, 3)) {
             fillAnIndexWithoutReplicas(cluster);
-            Catalog hung = cluster.node(3).catalog();
+            MetadataView hung = cluster.node(3).catalog();
             cluster.crash(3);
 
             CompletableFuture<Void> accepted = cluster.admin().acceptDataLoss("a");
@@ -85,7 +85,7 @@ class WriteLeaseTest {
             cluster.admin()
                     .putUser("ana", Optional.of("verifier"), Optional.of(Rights.ALL), Optional.empty())
                     .join();
-            Catalog hung = cluster.node(0).catalog();
+            MetadataView hung = cluster.node(0).catalog();
             eventually().until(hung::holdsWriteLease);
 
             assertThat(goOnWithOneVoter(cluster)).succeedsWithin(PATIENCE);

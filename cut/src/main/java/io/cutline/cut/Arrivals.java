@@ -4,9 +4,9 @@ import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.MetadataView;
 import io.cutline.net.relay.Tree;
-import io.cutline.net.state.Catalog;
-import io.cutline.net.state.ClusterState;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -29,13 +29,13 @@ final class Arrivals {
 
     private final Transport transport;
     private final Scheduler scheduler;
-    private final Catalog catalog;
+    private final MetadataView catalog;
     private final CutBoard board;
     private final Tree tree;
     private long askedId = -1;
     private CompletableFuture<Void> asked;
 
-    Arrivals(Transport transport, Scheduler scheduler, Catalog catalog, CutBoard board, Tree tree) {
+    Arrivals(Transport transport, Scheduler scheduler, MetadataView catalog, CutBoard board, Tree tree) {
         this.transport = transport;
         this.scheduler = scheduler;
         this.catalog = catalog;

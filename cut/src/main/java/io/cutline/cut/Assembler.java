@@ -1,12 +1,12 @@
 package io.cutline.cut;
 
 import io.cutline.core.rpc.Scheduler;
-import io.cutline.net.state.Catalog;
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.GroupInfo;
-import io.cutline.net.state.IndexInfo;
-import io.cutline.net.state.MetadataBlob;
-import io.cutline.net.state.Timings;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.GroupInfo;
+import io.cutline.metadata.IndexInfo;
+import io.cutline.metadata.MetadataBlob;
+import io.cutline.metadata.MetadataView;
+import io.cutline.metadata.Timings;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -67,7 +67,7 @@ final class Assembler {
     private final long term;
     private final Branches branches;
     private final Scheduler scheduler;
-    private final Catalog catalog;
+    private final MetadataView catalog;
     private final MetadataBlob metadataBlob;
 
     private final Map<UUID, Long> groupHeardNanos = new HashMap<>();
@@ -94,7 +94,7 @@ final class Assembler {
     private long ticks;
     private boolean posting;
 
-    Assembler(long term, Branches branches, Scheduler scheduler, Catalog catalog, MetadataBlob metadataBlob) {
+    Assembler(long term, Branches branches, Scheduler scheduler, MetadataView catalog, MetadataBlob metadataBlob) {
         this.term = term;
         this.branches = branches;
         this.scheduler = scheduler;

@@ -2,11 +2,11 @@ package io.cutline.cut;
 
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
+import io.cutline.metadata.MetadataView;
+import io.cutline.metadata.Timings;
 import io.cutline.net.health.Peer;
 import io.cutline.net.health.PeerHealth;
 import io.cutline.net.relay.Tree;
-import io.cutline.net.state.Catalog;
-import io.cutline.net.state.Timings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -41,14 +41,14 @@ final class Branches {
     private final Transport transport;
     private final Scheduler scheduler;
     private final PeerHealth health;
-    private final Catalog catalog;
+    private final MetadataView catalog;
     private final Tree tree;
 
     private Timings timings = Timings.DEFAULT;
     private final Map<String, Link> links = new ConcurrentHashMap<>();
     private final List<Inquiry> inquiries = new ArrayList<>();
 
-    Branches(Transport transport, Scheduler scheduler, PeerHealth health, Catalog catalog, Tree tree) {
+    Branches(Transport transport, Scheduler scheduler, PeerHealth health, MetadataView catalog, Tree tree) {
         this.transport = transport;
         this.scheduler = scheduler;
         this.health = health;

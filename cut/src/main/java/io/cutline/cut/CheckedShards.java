@@ -1,8 +1,8 @@
 package io.cutline.cut;
 
 import io.cutline.cluster.data.LocalShards;
-import io.cutline.net.state.Catalog;
-import io.cutline.net.state.IndexInfo;
+import io.cutline.metadata.IndexInfo;
+import io.cutline.metadata.MetadataView;
 import io.cutline.shard.Shard;
 import java.time.Duration;
 import java.util.Comparator;
@@ -42,13 +42,13 @@ final class CheckedShards implements LocalShards {
     private record Sound(int epoch, long throughSeqNo) {}
 
     private final LocalShards shards;
-    private final Catalog catalog;
+    private final MetadataView catalog;
     private final CutBoard board;
     private final Map<UUID, Check> checks = new ConcurrentHashMap<>();
     /** By replica, since one that is opened again or rebuilt may hold other writes. Each map is left as it was made. */
     private volatile Map<Shard, Sound> sound = Map.of();
 
-    CheckedShards(LocalShards shards, Catalog catalog, CutBoard board) {
+    CheckedShards(LocalShards shards, MetadataView catalog, CutBoard board) {
         this.shards = shards;
         this.catalog = catalog;
         this.board = board;

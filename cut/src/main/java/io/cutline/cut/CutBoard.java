@@ -3,11 +3,10 @@ package io.cutline.cut;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.Scheduler;
-import io.cutline.net.state.Catalog;
-import io.cutline.net.state.CutIds;
-import io.cutline.net.state.GroupInfo;
-import io.cutline.net.state.IndexInfo;
-import io.cutline.shard.slab.Wanted;
+import io.cutline.metadata.CutIds;
+import io.cutline.metadata.GroupInfo;
+import io.cutline.metadata.IndexInfo;
+import io.cutline.metadata.MetadataView;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -45,7 +44,7 @@ final class CutBoard implements Cuts {
     record Waiter(Wanted wanted, long sinceNanos, CompletableFuture<CutLease> lease) {}
 
     private final Scheduler scheduler;
-    private final Catalog catalog;
+    private final MetadataView catalog;
 
     /** By id. An older cut stays only while no newer one covers all that it does. */
     private final NavigableMap<Long, DatedCut> cuts = new TreeMap<>();
@@ -58,7 +57,7 @@ final class CutBoard implements Cuts {
     private volatile Map<UUID, Long> silentGroupMillis = Map.of();
     private volatile Map<UUID, Integer> lostEpochs = Map.of();
 
-    CutBoard(Scheduler scheduler, Catalog catalog) {
+    CutBoard(Scheduler scheduler, MetadataView catalog) {
         this.scheduler = scheduler;
         this.catalog = catalog;
     }

@@ -1,8 +1,8 @@
 package io.cutline.cut;
 
-import io.cutline.net.state.Catalog;
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.IndexInfo;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.IndexInfo;
+import io.cutline.metadata.MetadataView;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -28,7 +28,7 @@ public final class CutCatalog {
     }
 
     /** A leased state from after the cut's instant, and so with every index and field of its rows. Only a node that lags sends a message. */
-    public static ClusterState after(Cut cut, Catalog catalog, Wait wait) {
+    public static ClusterState after(Cut cut, MetadataView catalog, Wait wait) {
         ClusterState leased = wait.until(catalog.leased());
         return leased.version() >= Math.max(cut.metadataVersion(), cut.postedVersion())
                 ? leased

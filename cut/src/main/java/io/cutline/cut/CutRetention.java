@@ -3,11 +3,11 @@ package io.cutline.cut;
 import io.cutline.cluster.data.LocalShards;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
+import io.cutline.metadata.MetadataView;
+import io.cutline.metadata.NodeInfo;
+import io.cutline.metadata.Timings;
 import io.cutline.net.relay.Grid;
 import io.cutline.net.relay.Tree;
-import io.cutline.net.state.Catalog;
-import io.cutline.net.state.NodeInfo;
-import io.cutline.net.state.Timings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -54,7 +54,7 @@ final class CutRetention {
 
     private final Transport transport;
     private final Scheduler scheduler;
-    private final Catalog catalog;
+    private final MetadataView catalog;
     private final KeptHistory history;
     private final CutBoard board;
     private final Tree tree;
@@ -67,7 +67,7 @@ final class CutRetention {
     CutRetention(
             Transport transport,
             Scheduler scheduler,
-            Catalog catalog,
+            MetadataView catalog,
             LocalShards shards,
             CutBoard board,
             RecentCuts recent,

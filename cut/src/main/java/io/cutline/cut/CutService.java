@@ -7,15 +7,15 @@ import io.cutline.cluster.data.Timelines;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.GroupInfo;
+import io.cutline.metadata.IndexInfo;
+import io.cutline.metadata.MetadataBlob;
+import io.cutline.metadata.MetadataView;
+import io.cutline.metadata.OtherClocks;
+import io.cutline.metadata.Timings;
 import io.cutline.net.health.PeerHealth;
 import io.cutline.net.relay.Tree;
-import io.cutline.net.state.Catalog;
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.GroupInfo;
-import io.cutline.net.state.IndexInfo;
-import io.cutline.net.state.MetadataBlob;
-import io.cutline.net.state.OtherClocks;
-import io.cutline.net.state.Timings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -38,7 +38,7 @@ public final class CutService implements Cuts {
 
     private final Transport transport;
     private final Scheduler scheduler;
-    private final Catalog catalog;
+    private final MetadataView catalog;
     private final MetadataBlob metadataBlob;
     private final Timelines timelines;
     private final CutBoard board;
@@ -56,7 +56,7 @@ public final class CutService implements Cuts {
             Transport transport,
             Scheduler scheduler,
             PeerHealth health,
-            Catalog catalog,
+            MetadataView catalog,
             MetadataBlob metadataBlob,
             Timelines timelines,
             LocalShards shards,
@@ -68,7 +68,7 @@ public final class CutService implements Cuts {
             Transport transport,
             Scheduler scheduler,
             PeerHealth health,
-            Catalog catalog,
+            MetadataView catalog,
             MetadataBlob metadataBlob,
             Timelines timelines,
             LocalShards shards,

@@ -1,8 +1,8 @@
 package io.cutline.cut;
 
 import io.cutline.core.ErrorCode;
-import io.cutline.net.state.IndexInfo;
-import io.cutline.net.state.OtherClocks;
+import io.cutline.metadata.IndexInfo;
+import io.cutline.metadata.OtherClocks;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;

@@ -1,8 +1,8 @@
 package io.cutline.cut;
 
 import io.cutline.cluster.data.LocalShards;
-import io.cutline.net.state.Catalog;
-import io.cutline.net.state.IndexInfo;
+import io.cutline.metadata.IndexInfo;
+import io.cutline.metadata.MetadataView;
 import io.cutline.shard.Shard;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -71,7 +71,7 @@ final class KeptHistory {
         }
     }
 
-    private final Catalog catalog;
+    private final MetadataView catalog;
     private final LocalShards shards;
     private final Deque<Map<UUID, Cut.Numbers>> recent = new ArrayDeque<>();
     private final Deque<Map<UUID, Cut.Numbers>> recentOffers = new ArrayDeque<>();
@@ -82,7 +82,7 @@ final class KeptHistory {
     private Set<String> wereAway = Set.of();
     private boolean hasHadCut;
 
-    KeptHistory(Catalog catalog, LocalShards shards) {
+    KeptHistory(MetadataView catalog, LocalShards shards) {
         this.catalog = catalog;
         this.shards = shards;
     }

@@ -1,13 +1,13 @@
 package io.cutline.cut;
 
 import io.cutline.cluster.data.LedgerChecks;
-import io.cutline.cluster.data.Lineage;
+import io.cutline.cluster.data.LogLineage;
 import io.cutline.cluster.data.Timeline;
 import io.cutline.core.wire.Added;
 import io.cutline.core.wire.Codec;
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.GroupInfo;
-import io.cutline.net.state.IndexInfo;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.GroupInfo;
+import io.cutline.metadata.IndexInfo;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -28,7 +28,7 @@ import java.util.stream.Stream;
 record Ledger(
         long lastId,
         Map<UUID, Cut.Numbers> highest,
-        @Added(tag = 0, skippable = true) Map<UUID, List<Lineage.Mark>> marks,
+        @Added(tag = 0, skippable = true) Map<UUID, List<LogLineage.Mark>> marks,
         @Added(tag = 6) List<Long> ancestors) {
     private static final Codec<Ledger> BYTES = Codec.of(Ledger.class);
 
@@ -75,7 +75,7 @@ record Ledger(
         cut.indices()
                 .forEach((index, numbers) ->
                         merged.merge(index, numbers, (old, _) -> old.epoch() > numbers.epoch() ? old : numbers));
-        Map<UUID, List<Lineage.Mark>> sameEpoch = new LinkedHashMap<>(marks);
+        Map<UUID, List<LogLineage.Mark>> sameEpoch = new LinkedHashMap<>(marks);
         sameEpoch
                 .keySet()
                 .removeIf(
@@ -85,7 +85,7 @@ record Ledger(
 
     /** Notes the entries behind the numbers that the last cut has for these indices. */
     Ledger marking(List<IndexInfo> indices, Round round) {
-        Map<UUID, List<Lineage.Mark>> merged = new LinkedHashMap<>(marks);
+        Map<UUID, List<LogLineage.Mark>> merged = new LinkedHashMap<>(marks);
         indices.stream()
                 .filter(this::isInEpochOf)
                 .forEach(index -> merged.merge(
@@ -153,7 +153,7 @@ record Ledger(
         kept.keySet()
                 .retainAll(
                         state.indices().values().stream().map(IndexInfo::uuid).collect(Collectors.toSet()));
-        Map<UUID, List<Lineage.Mark>> keptMarks = new LinkedHashMap<>(marks);
+        Map<UUID, List<LogLineage.Mark>> keptMarks = new LinkedHashMap<>(marks);
         keptMarks.keySet().retainAll(kept.keySet());
         return new Ledger(lastId, kept, keptMarks, ancestors);
     }

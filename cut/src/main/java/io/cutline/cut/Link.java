@@ -1,7 +1,7 @@
 package io.cutline.cut;
 
+import io.cutline.metadata.Timings;
 import io.cutline.net.health.Peer;
-import io.cutline.net.state.Timings;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -5,10 +5,10 @@ import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.MetadataView;
 import io.cutline.net.relay.Grid;
 import io.cutline.net.relay.Tree;
-import io.cutline.net.state.Catalog;
-import io.cutline.net.state.ClusterState;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collection;
@@ -48,7 +48,7 @@ final class RecentCuts {
 
     private final Transport transport;
     private final Scheduler scheduler;
-    private final Catalog catalog;
+    private final MetadataView catalog;
     private final CutBoard board;
     private final Tree tree;
     private final Map<Long, Entry> entries = new HashMap<>();
@@ -59,7 +59,7 @@ final class RecentCuts {
     private Cut newest = new Cut(0, Map.of());
     private long step;
 
-    RecentCuts(Transport transport, Scheduler scheduler, Catalog catalog, CutBoard board, Tree tree) {
+    RecentCuts(Transport transport, Scheduler scheduler, MetadataView catalog, CutBoard board, Tree tree) {
         this.transport = transport;
         this.scheduler = scheduler;
         this.catalog = catalog;

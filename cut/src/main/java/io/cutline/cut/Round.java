@@ -1,9 +1,9 @@
 package io.cutline.cut;
 
-import io.cutline.cluster.data.Lineage;
+import io.cutline.cluster.data.LogLineage;
 import io.cutline.cluster.data.Timeline;
-import io.cutline.net.state.GroupInfo;
-import io.cutline.net.state.IndexInfo;
+import io.cutline.metadata.GroupInfo;
+import io.cutline.metadata.IndexInfo;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -56,9 +56,9 @@ final class Round {
     }
 
     /** For each of the index's groups in turn, the last entry that its numbers hold. */
-    List<Lineage.Mark> marks(IndexInfo index) {
+    List<LogLineage.Mark> marks(IndexInfo index) {
         return index.groups().stream()
-                .map(group -> origin(group).map(Timeline.Origin::vouched).orElse(Lineage.Mark.NONE))
+                .map(group -> origin(group).map(Timeline.Origin::vouched).orElse(LogLineage.Mark.NONE))
                 .toList();
     }
 

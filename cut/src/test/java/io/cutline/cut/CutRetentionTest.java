@@ -3,9 +3,9 @@ package io.cutline.cut;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.cluster.data.LocalShards;
+import io.cutline.metadata.IndexInfo;
+import io.cutline.metadata.NodeInfo;
 import io.cutline.net.relay.Tree;
-import io.cutline.net.state.IndexInfo;
-import io.cutline.net.state.NodeInfo;
 import io.cutline.shard.Shard;
 import java.time.Duration;
 import java.util.Map;

@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutline.cluster.data.LocalShards;
 import io.cutline.core.data.Mapping;
-import io.cutline.net.state.GroupInfo;
-import io.cutline.net.state.History;
-import io.cutline.net.state.IndexInfo;
-import io.cutline.net.state.IndexSettings;
+import io.cutline.metadata.GroupInfo;
+import io.cutline.metadata.History;
+import io.cutline.metadata.IndexInfo;
+import io.cutline.metadata.IndexSettings;
 import io.cutline.shard.Shard;
 import java.time.Duration;
 import java.util.List;

@@ -2,7 +2,7 @@ package io.cutline.cut;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cutline.net.state.CutIds;
+import io.cutline.metadata.CutIds;
 import io.cutline.simulation.ModelLog;
 import io.cutline.simulation.Seeds;
 import io.cutline.simulation.SimClock;

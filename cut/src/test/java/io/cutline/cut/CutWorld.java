@@ -1,24 +1,24 @@
 package io.cutline.cut;
 
-import io.cutline.cluster.data.Lineage;
 import io.cutline.cluster.data.LocalShards;
+import io.cutline.cluster.data.LogLineage;
 import io.cutline.cluster.data.Timeline;
 import io.cutline.cluster.data.Timelines;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Mapping;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.GroupInfo;
+import io.cutline.metadata.IndexInfo;
+import io.cutline.metadata.IndexSettings;
+import io.cutline.metadata.MetadataBlob;
+import io.cutline.metadata.MetadataView;
+import io.cutline.metadata.NodeInfo;
+import io.cutline.metadata.NodeTraits;
+import io.cutline.metadata.OtherClocks;
+import io.cutline.metadata.Timings;
 import io.cutline.net.health.Detours;
 import io.cutline.net.health.PeerHealth;
 import io.cutline.net.relay.Tree;
-import io.cutline.net.state.Catalog;
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.GroupInfo;
-import io.cutline.net.state.IndexInfo;
-import io.cutline.net.state.IndexSettings;
-import io.cutline.net.state.MetadataBlob;
-import io.cutline.net.state.NodeInfo;
-import io.cutline.net.state.NodeTraits;
-import io.cutline.net.state.OtherClocks;
-import io.cutline.net.state.Timings;
 import io.cutline.raft.LeaderLog;
 import io.cutline.raft.RaftReplica;
 import io.cutline.raft.recovery.Machine;
@@ -183,7 +183,8 @@ final class CutWorld {
                 .toList()) {
             Timeline timeline = new Timeline(node, () -> Timings.of(state));
             List<Timeline.Note> notes = new ArrayList<>();
-            AtomicReference<Lineage> lineage = new AtomicReference<>(Lineage.unknownThrough(Machine.Position.NONE));
+            AtomicReference<LogLineage> lineage =
+                    new AtomicReference<>(LogLineage.unknownThrough(Machine.Position.NONE));
             timeline.committed(new long[] {-1}, lineage.get());
             Consumer<Integer> apply = count -> {
                 Write write = group.log().committed().get(count - 1);
@@ -350,8 +351,8 @@ final class CutWorld {
         otherClocks = said;
     }
 
-    private Catalog catalog(String node) {
-        return new Catalog() {
+    private MetadataView catalog(String node) {
+        return new MetadataView() {
             @Override
             public ClusterState state() {
                 return laggingStates.getOrDefault(node, state);

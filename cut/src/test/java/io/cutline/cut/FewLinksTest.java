@@ -3,10 +3,10 @@ package io.cutline.cut;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.core.data.Mapping;
+import io.cutline.metadata.GroupInfo;
+import io.cutline.metadata.IndexInfo;
+import io.cutline.metadata.IndexSettings;
 import io.cutline.net.relay.Tree;
-import io.cutline.net.state.GroupInfo;
-import io.cutline.net.state.IndexInfo;
-import io.cutline.net.state.IndexSettings;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;

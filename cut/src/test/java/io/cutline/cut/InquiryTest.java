@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cutline.cut.CutCalls.Answers;
 import io.cutline.cut.CutCalls.Bracket;
 import io.cutline.cut.CutCalls.Reading;
-import io.cutline.net.state.Timings;
+import io.cutline.metadata.Timings;
 import io.cutline.simulation.Seeds;
 import io.cutline.simulation.SimClock;
 import io.cutline.simulation.Simulation;

@@ -2,8 +2,8 @@ package io.cutline.cut;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutline.metadata.NodeInfo;
 import io.cutline.net.relay.Tree;
-import io.cutline.net.state.NodeInfo;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;

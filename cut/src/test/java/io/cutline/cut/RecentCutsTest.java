@@ -3,7 +3,7 @@ package io.cutline.cut;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.cluster.data.LocalShards;
-import io.cutline.net.state.IndexInfo;
+import io.cutline.metadata.IndexInfo;
 import io.cutline.shard.Shard;
 import java.time.Duration;
 import java.util.List;

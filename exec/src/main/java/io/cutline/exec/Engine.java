@@ -9,7 +9,7 @@ import io.cutline.core.wire.Since;
 import io.cutline.core.wire.Tag;
 import io.cutline.cut.Cut;
 import io.cutline.exec.admission.Admission;
-import io.cutline.net.state.IndexInfo;
+import io.cutline.metadata.IndexInfo;
 import io.cutline.plan.logical.Plan;
 import java.time.Duration;
 import java.util.List;

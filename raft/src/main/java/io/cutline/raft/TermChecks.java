@@ -4,7 +4,7 @@ import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
 import io.cutline.core.wire.Added;
-import io.cutline.net.state.Timings;
+import io.cutline.metadata.Timings;
 import io.cutline.raft.recovery.Incumbents;
 import io.cutline.raft.recovery.Voters;
 import java.time.Duration;

@@ -2,7 +2,7 @@ package io.cutline.raft;
 
 import io.cutline.core.memory.Shares;
 import io.cutline.core.rpc.Transport;
-import io.cutline.net.state.Timings;
+import io.cutline.metadata.Timings;
 import io.cutline.raft.recovery.Admissions;
 import io.cutline.raft.recovery.Machine;
 import io.cutline.raft.recovery.RecoveryGate;

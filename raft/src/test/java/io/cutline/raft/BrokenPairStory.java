@@ -1,12 +1,12 @@
 package io.cutline.raft;
 
 import io.cutline.core.rpc.Transport;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.GroupInfo;
+import io.cutline.metadata.NodeInfo;
 import io.cutline.net.health.Detours;
 import io.cutline.net.health.PairDetours;
 import io.cutline.net.health.PeerHealth;
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.GroupInfo;
-import io.cutline.net.state.NodeInfo;
 import io.cutline.simulation.SimNode;
 import java.time.Duration;
 import java.util.List;

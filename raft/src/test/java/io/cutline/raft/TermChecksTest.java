@@ -2,7 +2,7 @@ package io.cutline.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cutline.net.state.Timings;
+import io.cutline.metadata.Timings;
 import io.cutline.raft.recovery.Incumbents;
 import io.cutline.raft.recovery.Voters;
 import io.cutline.simulation.SimNode;

@@ -3,7 +3,7 @@ package io.cutline.server;
 import com.google.common.base.Suppliers;
 import io.cutline.cluster.ClusterNode;
 import io.cutline.cluster.NodeConfig;
-import io.cutline.net.state.Health;
+import io.cutline.metadata.Health;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Meter;

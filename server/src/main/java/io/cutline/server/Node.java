@@ -12,7 +12,8 @@ import io.cutline.cut.CutService;
 import io.cutline.cut.named.NamedCuts;
 import io.cutline.exec.coordinator.EngineSettings;
 import io.cutline.exec.coordinator.QueryEngine;
-import io.cutline.net.state.IndexInfo;
+import io.cutline.joinindex.SlabJoinIndexProvider;
+import io.cutline.metadata.IndexInfo;
 import io.cutline.server.http.Authenticator;
 import io.cutline.server.http.HttpProtocol;
 import io.cutline.server.http.Reply;
@@ -93,7 +94,7 @@ public final class Node implements AutoCloseable {
         audit = NodeSetting.AUDIT.choice().equals("off")
                 ? AuditLog.OFF
                 : AuditLog.in(config.data().resolve("audit"), config.name(), NodeSetting.AUDIT_FILE_SIZE.value());
-        cluster = ClusterNode.start(config, CutService::floorsIn, meters);
+        cluster = ClusterNode.start(config, SlabJoinIndexProvider::new, CutService::floorsIn, meters);
         ports = new Ports(cluster.memory().child(MemoryUse.CONNECTIONS));
         cuts = new CutService(
                 cluster.detours(),

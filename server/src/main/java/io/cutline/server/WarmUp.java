@@ -5,7 +5,7 @@ import io.cutline.cluster.disk.DataFolder;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.ThreadScheduler;
-import io.cutline.net.state.IndexInfo;
+import io.cutline.metadata.IndexInfo;
 import io.cutline.raft.CheckedFile;
 import io.cutline.server.rehearsal.FirstLoad;
 import io.cutline.shard.join.JoinIndices;

@@ -15,6 +15,9 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * crash the shard holds its last commit.
  */
 public interface Shard extends AutoCloseable {
+    /** The highest number that a row can have in a projection, which keeps 16 bits beside it to tell shards apart. */
+    long MAX_SEQ_NO = Long.MAX_VALUE >> 16;
+
     /** A longer source may be that of a wide document, since a flush keeps its values beside it. */
     int WIDE_SOURCE_BYTES = 1 << 20;
 

@@ -2,8 +2,8 @@ package io.cutline.snapshot;
 
 import io.cutline.cluster.meta.Command;
 import io.cutline.core.rpc.Rpc;
-import io.cutline.net.state.NodeInfo;
-import io.cutline.net.state.Repository;
+import io.cutline.metadata.NodeInfo;
+import io.cutline.metadata.Repository;
 import io.cutline.snapshot.store.BlobStore;
 import io.cutline.snapshot.store.RepositorySettings;
 import java.io.IOException;

@@ -2,7 +2,7 @@ package io.cutline.snapshot;
 
 import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.Rpc;
-import io.cutline.net.state.Repository;
+import io.cutline.metadata.Repository;
 import io.cutline.shard.Shard;
 import io.cutline.snapshot.archive.Archive;
 import io.cutline.snapshot.archive.Manifest;

@@ -2,8 +2,8 @@ package io.cutline.snapshot;
 
 import io.cutline.cluster.meta.Command;
 import io.cutline.cluster.placement.InitialPlacement;
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.GroupChange;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.GroupChange;
 import io.cutline.snapshot.archive.Damaged;
 import java.time.Duration;
 import java.util.List;

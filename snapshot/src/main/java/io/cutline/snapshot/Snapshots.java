@@ -6,9 +6,9 @@ import io.cutline.core.ErrorCode;
 import io.cutline.core.Glob;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.cut.CutService;
-import io.cutline.net.state.Asker;
-import io.cutline.net.state.Repository;
-import io.cutline.net.state.Restoring;
+import io.cutline.metadata.ClientPresence;
+import io.cutline.metadata.Repository;
+import io.cutline.metadata.Restoring;
 import io.cutline.snapshot.archive.Archive;
 import io.cutline.snapshot.archive.Begun;
 import io.cutline.snapshot.archive.Damaged;
@@ -204,7 +204,7 @@ public final class Snapshots {
         List<SnapshotName> doomed = matching(repository, patterns, false);
         Set<UUID> ids = doomed.stream().map(SnapshotName::id).collect(Collectors.toSet());
         Restoring.requireNone(parts.currentState(), restoring -> ids.contains(restoring.snapshotId()));
-        Asker.current().requirePresent().join();
+        ClientPresence.current().requirePresent().join();
         for (SnapshotName snapshot : doomed) {
             archive.delete(snapshot);
         }

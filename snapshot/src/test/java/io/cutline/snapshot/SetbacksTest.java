@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.cluster.meta.Command;
 import io.cutline.core.data.Mapping;
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.GroupInfo;
-import io.cutline.net.state.IndexInfo;
-import io.cutline.net.state.IndexSettings;
-import io.cutline.net.state.Restoring;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.GroupInfo;
+import io.cutline.metadata.IndexInfo;
+import io.cutline.metadata.IndexSettings;
+import io.cutline.metadata.Restoring;
 import io.cutline.snapshot.archive.Damaged;
 import java.io.IOException;
 import java.time.Duration;

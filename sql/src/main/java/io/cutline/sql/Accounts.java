@@ -3,7 +3,7 @@ package io.cutline.sql;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.access.Caller;
-import io.cutline.net.state.AccessChange;
+import io.cutline.metadata.AccessChange;
 import java.util.List;
 
 /** Where the statements of SQL about users and roles go. Each call is made only for a caller who has the right to it. */

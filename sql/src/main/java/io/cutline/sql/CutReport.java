@@ -1,7 +1,7 @@
 package io.cutline.sql;
 
 import io.cutline.cut.Cut;
-import io.cutline.net.state.IndexInfo;
+import io.cutline.metadata.IndexInfo;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,7 +1,7 @@
 package io.cutline.sql;
 
 import io.cutline.core.ErrorCode;
-import io.cutline.net.state.ViewChange;
+import io.cutline.metadata.ViewChange;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 

@@ -321,7 +321,7 @@ class OperatingTest {
                 .contains("cutline_index_documents{index=\"parts\"} 3000.0", "cutline_ready 1.0")
                 .containsPattern("cutline_queries_failed_total\\{cause=\"statement\"} [1-9]")
                 .containsPattern("cutline_disk_free_bytes [1-9]");
-        Path alerts = Program.HOME.resolve("docs/alerts.yml");
+        Path alerts = Program.HOME.resolve("docs/operating/alerts.yml");
         assertThat(Pattern.compile("cutline_\\w+")
                         .matcher(Files.readString(alerts))
                         .results()

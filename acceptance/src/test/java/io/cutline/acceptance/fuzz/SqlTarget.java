@@ -10,10 +10,10 @@ import io.cutline.core.rpc.Transport;
 import io.cutline.exec.Engine;
 import io.cutline.exec.Execution;
 import io.cutline.exec.admission.Admission;
-import io.cutline.net.state.Catalog;
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.IndexInfo;
-import io.cutline.net.state.IndexSettings;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.IndexInfo;
+import io.cutline.metadata.IndexSettings;
+import io.cutline.metadata.MetadataView;
 import io.cutline.sql.Session;
 import io.cutline.sql.Sessions;
 import io.cutline.sql.parse.Lexer;
@@ -30,7 +30,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** One statement, from the lexer to its plan. It is not run, so it needs no cuts, and of an engine only the memory. */
-final class SqlTarget implements Target, Catalog {
+final class SqlTarget implements Target, MetadataView {
     /** Each of these plans a subquery of the catalog. */
     private static final Pattern LOOK_UP = Pattern.compile("(to_)?reg(type|class)");
 

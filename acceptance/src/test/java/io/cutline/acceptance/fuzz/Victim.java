@@ -6,7 +6,7 @@ import io.cutline.cluster.NodeConfig;
 import io.cutline.core.data.FieldOption;
 import io.cutline.core.data.FieldType;
 import io.cutline.core.data.Mapping;
-import io.cutline.net.state.NodeTraits;
+import io.cutline.metadata.NodeTraits;
 import io.cutline.server.Node;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;

@@ -1,30 +1,30 @@
 package io.cutline.cluster.admin;
 
-import io.cutline.cluster.data.Documents;
 import io.cutline.cluster.meta.Command;
 import io.cutline.cluster.meta.IndexRules;
 import io.cutline.cluster.meta.MetadataClient;
 import io.cutline.cluster.placement.InitialPlacement;
 import io.cutline.cluster.recovery.ReplicaCalls;
+import io.cutline.cluster.write.Documents;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.rpc.BootClock;
 import io.cutline.core.wire.WireLevel;
-import io.cutline.net.state.AccessChange;
-import io.cutline.net.state.Admin;
-import io.cutline.net.state.AliasChange;
-import io.cutline.net.state.Asker;
-import io.cutline.net.state.Author;
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.Deletion;
-import io.cutline.net.state.GroupChange;
-import io.cutline.net.state.GroupInfo;
-import io.cutline.net.state.Health;
-import io.cutline.net.state.IndexInfo;
-import io.cutline.net.state.IndexSettings;
-import io.cutline.net.state.IndexTemplate;
-import io.cutline.net.state.ViewChange;
+import io.cutline.metadata.AccessChange;
+import io.cutline.metadata.Admin;
+import io.cutline.metadata.AliasChange;
+import io.cutline.metadata.Author;
+import io.cutline.metadata.ClientPresence;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.Deletion;
+import io.cutline.metadata.GroupChange;
+import io.cutline.metadata.GroupInfo;
+import io.cutline.metadata.Health;
+import io.cutline.metadata.IndexInfo;
+import io.cutline.metadata.IndexSettings;
+import io.cutline.metadata.IndexTemplate;
+import io.cutline.metadata.ViewChange;
 import io.cutline.raft.RaftReplica;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -434,7 +434,7 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
 
     private Map<String, ReplicaCalls.NodeReport> askPromptly(Set<String> nodes)
             throws InterruptedException, ExecutionException {
-        return Vigil.await(() -> replicas.ask(nodes), BootClock::nanoTime);
+        return PauseCheck.await(() -> replicas.ask(nodes), BootClock::nanoTime);
     }
 
     /** Sends an entry only while the survey that it rests on is fresh. */
@@ -475,7 +475,7 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
     private CompletableFuture<Void> override(Duration wait, Action action) {
         long start = BootClock.nanoTime() + wait.toNanos();
         // It takes several entries, and one that stopped halfway would leave groups frozen.
-        return Asker.THE_NODE.call(() -> run(() -> lookAgainOnConflict(start, action)));
+        return ClientPresence.THE_NODE.call(() -> run(() -> lookAgainOnConflict(start, action)));
     }
 
     private static void lookAgainOnConflict(long startNanos, Action action)
@@ -513,7 +513,7 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
     }
 
     private Health diagnose(Survey survey) throws InterruptedException, ExecutionException {
-        return Diagnosis.of(Interregnum.outwait(survey, this::surveyAfter, System::nanoTime));
+        return Diagnosis.of(ElectionWait.outwait(survey, this::surveyAfter, System::nanoTime));
     }
 
     /** A survey costs every node something, so a large cluster is asked less often. */
@@ -610,7 +610,7 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
     private <T> CompletableFuture<T> supply(Task<T> task) {
         CompletableFuture<T> result = new CompletableFuture<>();
         try {
-            Asker asker = Asker.current();
+            ClientPresence asker = ClientPresence.current();
             Future<?> running = threads.submit(() -> {
                 try {
                     result.complete(asker.call(task::run));

@@ -1,11 +1,11 @@
 package io.cutline.cluster.admin;
 
-import io.cutline.cluster.data.Documents;
 import io.cutline.cluster.meta.Command;
 import io.cutline.cluster.meta.MetadataClient;
+import io.cutline.cluster.write.Documents;
 import io.cutline.core.wire.WireLevel;
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.IndexInfo;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.IndexInfo;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;

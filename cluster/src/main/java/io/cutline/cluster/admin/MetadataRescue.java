@@ -3,16 +3,16 @@ package io.cutline.cluster.admin;
 import io.cutline.cluster.discovery.Discovery;
 import io.cutline.cluster.discovery.Stranger;
 import io.cutline.cluster.history.Histories;
+import io.cutline.cluster.history.HistoryChangeLock;
 import io.cutline.cluster.history.StoredStates;
-import io.cutline.cluster.history.Turnstile;
 import io.cutline.cluster.meta.Era;
 import io.cutline.cluster.meta.LossPlan;
 import io.cutline.cluster.meta.MetadataClient;
 import io.cutline.cluster.recovery.ReplicaCalls;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.BootClock;
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.GroupInfo;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.GroupInfo;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
@@ -56,7 +56,7 @@ public record MetadataRescue(
         awaitSilence();
         LossPlan plan;
         ClusterState begun;
-        try (Turnstile.Turn _ = awaitTurn()) {
+        try (HistoryChangeLock.Turn _ = awaitTurn()) {
             plan = force();
             // Their leader records the loss before it answers anybody, so that needs neither this call nor this node.
             begun = metadata.syncPatiently().get();
@@ -74,7 +74,7 @@ public record MetadataRescue(
         do {
             wasLeased = metadata.holdsLease();
             boolean wasRenewed = BootClock.nanoTime() - start > SILENCE.toNanos() && metadata.holdsLease();
-            if (wasRenewed || Vigil.await(histories::isLed, BootClock::nanoTime)) {
+            if (wasRenewed || PauseCheck.await(histories::isLed, BootClock::nanoTime)) {
                 throw hasALeader();
             }
             Thread.sleep(LOOK_EVERY);
@@ -86,10 +86,10 @@ public record MetadataRescue(
     }
 
     /** Two that ask at once both give way, and chance then lets one go first. */
-    private Turnstile.Turn awaitTurn() throws InterruptedException {
+    private HistoryChangeLock.Turn awaitTurn() throws InterruptedException {
         long start = System.nanoTime();
         do {
-            Optional<Turnstile.Turn> turn = histories.turnToOverride();
+            Optional<HistoryChangeLock.Turn> turn = histories.turnToOverride();
             if (turn.isPresent()) {
                 return turn.get();
             }
@@ -183,7 +183,7 @@ public record MetadataRescue(
         Survey look() throws InterruptedException, ExecutionException {
             Map<String, ReplicaCalls.NodeReport> reports;
             do {
-                var answers = Vigil.await(
+                var answers = PauseCheck.await(
                         () -> replicas.ask(nodes).thenCombine(storedStates.ask(nodes), Map::entry),
                         BootClock::nanoTime);
                 reports = answers.getKey();

@@ -6,7 +6,7 @@ import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Transport;
 import io.cutline.core.wire.WireLevel;
-import io.cutline.net.state.ClusterState;
+import io.cutline.metadata.ClusterState;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

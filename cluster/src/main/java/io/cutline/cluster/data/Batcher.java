@@ -16,7 +16,7 @@ import java.util.function.Supplier;
  * is full. A slow batch therefore holds up the next only briefly, and several may be under way at once. Once writers are seen to
  * overlap, batches that are not full are also kept {@code spacing} apart.
  */
-final class Batcher<T, R> {
+public final class Batcher<T, R> {
     /** Beyond this, sharing saves nothing that matters. An item is never divided, so a batch may be larger by one item. */
     static final int FULL_BYTES = 128 << 10;
 
@@ -42,12 +42,12 @@ final class Batcher<T, R> {
         Scheduler.Timer timer = () -> {};
     }
 
-    Batcher(Scheduler scheduler, Duration mostWait, Function<List<T>, CompletableFuture<List<R>>> sender) {
+    public Batcher(Scheduler scheduler, Duration mostWait, Function<List<T>, CompletableFuture<List<R>>> sender) {
         this(scheduler, mostWait, () -> Duration.ZERO, sender);
     }
 
     /** @param sender gives one result for each item, in order. It runs on any thread, and must not block */
-    Batcher(
+    public Batcher(
             Scheduler scheduler,
             Duration mostWait,
             Supplier<Duration> spacing,
@@ -59,7 +59,7 @@ final class Batcher<T, R> {
     }
 
     /** The item is sent exactly once, even if the future is cancelled. It fails if its batch does. */
-    CompletableFuture<R> add(T item, long bytes) {
+    public CompletableFuture<R> add(T item, long bytes) {
         Batch batch;
         int place;
         boolean leaves;

@@ -1,8 +1,8 @@
 package io.cutline.cluster.data;
 
 import io.cutline.core.rpc.BootClock;
-import io.cutline.net.state.Catalog;
-import io.cutline.net.state.IndexInfo;
+import io.cutline.metadata.IndexInfo;
+import io.cutline.metadata.MetadataView;
 import io.cutline.raft.RaftReplica;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -13,14 +13,14 @@ import java.util.OptionalLong;
  */
 final class Clearance {
     private final LedgerChecks ledger;
-    private final Catalog catalog;
+    private final MetadataView catalog;
     private final IndexInfo opened;
     private final GroupMachine machine;
     private final RaftReplica raft;
     private final long openedNanos = BootClock.nanoTime();
     private volatile OptionalLong checkedNanos = OptionalLong.empty();
 
-    Clearance(LedgerChecks ledger, Catalog catalog, IndexInfo opened, GroupMachine machine, RaftReplica raft) {
+    Clearance(LedgerChecks ledger, MetadataView catalog, IndexInfo opened, GroupMachine machine, RaftReplica raft) {
         this.ledger = ledger;
         this.catalog = catalog;
         this.opened = opened;

@@ -7,11 +7,11 @@ import io.cutline.core.memory.MemoryPool;
 import io.cutline.core.rpc.BootClock;
 import io.cutline.core.rpc.ThreadScheduler;
 import io.cutline.core.rpc.Transport;
-import io.cutline.net.state.Catalog;
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.GroupInfo;
-import io.cutline.net.state.IndexInfo;
-import io.cutline.net.state.Timings;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.GroupInfo;
+import io.cutline.metadata.IndexInfo;
+import io.cutline.metadata.MetadataView;
+import io.cutline.metadata.Timings;
 import io.cutline.raft.CorruptReplicaException;
 import io.cutline.raft.RaftHost;
 import io.cutline.raft.RaftReplica;
@@ -42,7 +42,7 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
     private static final int MAX_QUEUED_READS = 10_000;
 
     private final String self;
-    private final Catalog catalog;
+    private final MetadataView catalog;
     private final LedgerChecks ledger;
     private final RaftHost raftHost;
     private final ShardStore store;
@@ -69,7 +69,7 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
 
     public DataService(
             Transport transport,
-            Catalog catalog,
+            MetadataView catalog,
             LedgerChecks ledger,
             RaftHost raftHost,
             ShardStore store,
@@ -229,7 +229,7 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
     }
 
     /** What this node's open replica of the group has applied, unless the group has gone on without it. */
-    public Optional<Lineage> applied(UUID group) {
+    public Optional<LogLineage> applied(UUID group) {
         return Optional.ofNullable(replicas.get(group))
                 .filter(replica -> !replica.wasGivenUpIn(catalog.state(), self))
                 .map(GroupReplica::lineage);
@@ -270,7 +270,7 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
     private CompletableFuture<GroupCalls.Reply> answer(GroupReplica replica, GroupCalls.Request request) {
         Optional<String> fence = catalog.holdsWriteLease()
                 ? fence(replica, request.group(), catalog.state())
-                : Optional.of(Catalog.describeLapse(self));
+                : Optional.of(MetadataView.describeLapse(self));
         if (fence.isPresent()) {
             return CompletableFuture.completedFuture(new GroupCalls.Reply.Fenced(fence.get()));
         }

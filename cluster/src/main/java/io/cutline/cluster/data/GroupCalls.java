@@ -6,7 +6,7 @@ import io.cutline.core.rpc.Rpc;
 import io.cutline.core.wire.Added;
 import io.cutline.core.wire.Since;
 import io.cutline.core.wire.Tag;
-import io.cutline.net.state.LeaderTime;
+import io.cutline.metadata.LeaderTime;
 import io.cutline.shard.DeletedId;
 import io.cutline.shard.Lookup;
 import io.cutline.shard.ShardPins;
@@ -17,19 +17,26 @@ import java.util.Optional;
 import java.util.UUID;
 
 /** The calls that reach a group's replicas from any node. */
-final class GroupCalls {
-    static final Rpc<UUID, Leading> STATUS = Rpc.of("group.status", Rpc.Lane.CONTROL, UUID.class, Leading.class);
-    static final Rpc<Request, Reply> REQUEST = Rpc.of("group.request", Rpc.Lane.WRITE, Request.class, Reply.class);
+public final class GroupCalls {
+    /** A document up to this size takes about as much as the call that waits for it, and is charged to nothing. */
+    public static final int UNCHARGED_BYTES = 4 << 10;
+
+    /** A document up to this size is charged once it has come. A wider one is charged first, and takes a second call. */
+    public static final int NARROW_BYTES = 256 << 10;
+
+    public static final Rpc<UUID, Leading> STATUS = Rpc.of("group.status", Rpc.Lane.CONTROL, UUID.class, Leading.class);
+    public static final Rpc<Request, Reply> REQUEST =
+            Rpc.of("group.request", Rpc.Lane.WRITE, Request.class, Reply.class);
 
     private GroupCalls() {}
 
-    sealed interface Leading {
+    public sealed interface Leading {
         @Tag(0)
         record Yes(
                 long term,
                 long appliedIndex,
                 @Since(8) @Added(tag = 0, skippable = true) Optional<LeaderTime> now) implements Leading {
-            Yes(long term, long appliedIndex) {
+            public Yes(long term, long appliedIndex) {
                 this(term, appliedIndex, Optional.empty());
             }
         }
@@ -46,7 +53,7 @@ final class GroupCalls {
      * @param expires a write is logged only before then, and its sender gives up only afterwards. Empty below wire level 8
      * @param stale a write that arrives later is sent back, since its client may have gone meanwhile. Likewise
      */
-    record Request(
+    public record Request(
             UUID group,
             long term,
             long afterIndex,
@@ -58,7 +65,7 @@ final class GroupCalls {
         }
     }
 
-    sealed interface Operation {
+    public sealed interface Operation {
         @Tag(0)
         record Apply(UUID id, Mapping mapping, List<WriteEntry.ShardWrites> shards) implements Operation {
             /** Whether all that it does is let go of pins. */
@@ -69,7 +76,7 @@ final class GroupCalls {
                                 .allMatch(write -> write instanceof Write.Pinning pinning && pinning.letsGo());
             }
 
-            int bytes() {
+            public int bytes() {
                 int bytes = 0;
                 for (WriteEntry.ShardWrites shard : shards) {
                     for (Write write : shard.writes()) {
@@ -97,7 +104,7 @@ final class GroupCalls {
         record ListPins() implements Operation {}
     }
 
-    sealed interface Reply {
+    public sealed interface Reply {
         @Tag(0)
         record Done(
                 Result result,
@@ -125,7 +132,7 @@ final class GroupCalls {
         record Fenced(String reason) implements Reply {}
     }
 
-    sealed interface Result {
+    public sealed interface Result {
         @Tag(0)
         record Written(List<WriteResult> results) implements Result {}
 

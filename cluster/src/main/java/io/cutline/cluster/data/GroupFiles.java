@@ -4,7 +4,7 @@ import io.cutline.core.cpu.Deferrable;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.disk.Durable;
 import io.cutline.core.wire.Added;
-import io.cutline.net.state.GroupInfo;
+import io.cutline.metadata.GroupInfo;
 import io.cutline.raft.CheckedFile;
 import io.cutline.raft.CorruptReplicaException;
 import io.cutline.raft.recovery.Machine;
@@ -48,7 +48,7 @@ final class GroupFiles implements AutoCloseable {
             Machine.Position position,
             Mapping mapping,
             long[] seqNos,
-            @Added(tag = 0, skippable = true) Optional<Lineage> lineage) {
+            @Added(tag = 0, skippable = true) Optional<LogLineage> lineage) {
         static Checkpoint empty(GroupInfo group) {
             long[] none =
                     LongStream.generate(() -> -1).limit(group.shardCount()).toArray();
@@ -63,8 +63,8 @@ final class GroupFiles implements AutoCloseable {
             CheckedFile.write(folder.resolve(CHECKPOINT), Checkpoint.class, this);
         }
 
-        Lineage knownLineage() {
-            return lineage.orElse(Lineage.unknownThrough(position));
+        LogLineage knownLineage() {
+            return lineage.orElse(LogLineage.unknownThrough(position));
         }
     }
 

@@ -13,8 +13,8 @@ import io.cutline.core.rpc.AwakeClock;
 import io.cutline.core.rpc.OrderedSteps;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.wire.Codec;
-import io.cutline.net.state.LeaderTime;
-import io.cutline.net.state.OtherClocks;
+import io.cutline.metadata.LeaderTime;
+import io.cutline.metadata.OtherClocks;
 import io.cutline.raft.LeaderLog;
 import io.cutline.raft.NotAppended;
 import io.cutline.raft.RaftReplica;
@@ -213,7 +213,7 @@ final class GroupLeader {
         if (get.mostBytes() > 0 && bytes > get.mostBytes()) {
             return reveal(term, new Result.TooWide(bytes)).thenCompose(lastCheck);
         }
-        if (bytes <= Documents.UNCHARGED_BYTES) {
+        if (bytes <= GroupCalls.UNCHARGED_BYTES) {
             return reveal(term, new Result.Found(lookup)).thenCompose(lastCheck);
         }
         if (!gate.admitRead(bytes)) {

@@ -5,7 +5,7 @@ import io.cutline.core.data.Mapping;
 import io.cutline.core.disk.Durable;
 import io.cutline.core.memory.Turns;
 import io.cutline.core.wire.Codec;
-import io.cutline.net.state.GroupInfo;
+import io.cutline.metadata.GroupInfo;
 import io.cutline.raft.CorruptReplicaException;
 import io.cutline.raft.recovery.Machine;
 import io.cutline.shard.Shard;
@@ -60,7 +60,7 @@ final class GroupMachine implements Machine, AutoCloseable {
     private volatile GroupFiles files;
     private volatile Mapping mapping;
     private Position applied;
-    private volatile Lineage lineage;
+    private volatile LogLineage lineage;
     private final AtomicLong appliedBytes = new AtomicLong();
 
     GroupMachine(Path folder, GroupInfo group, GroupFiles.Opener opener, Timeline timeline, GroupMemory memory)
@@ -249,7 +249,7 @@ final class GroupMachine implements Machine, AutoCloseable {
         return mapping;
     }
 
-    Lineage lineage() {
+    LogLineage lineage() {
         return lineage;
     }
 

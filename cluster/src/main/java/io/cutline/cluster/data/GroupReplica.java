@@ -1,9 +1,9 @@
 package io.cutline.cluster.data;
 
 import io.cutline.core.ErrorCode;
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.GroupInfo;
-import io.cutline.net.state.IndexInfo;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.GroupInfo;
+import io.cutline.metadata.IndexInfo;
 import io.cutline.raft.RaftReplica;
 import io.cutline.raft.Replica;
 import io.cutline.shard.Shard;
@@ -124,7 +124,7 @@ public final class GroupReplica implements Replica, Checkpoints.Target {
         return state.index(index.name()).filter(IndexInfo::lostWrites).map(IndexInfo::describeLoss);
     }
 
-    Lineage lineage() {
+    LogLineage lineage() {
         return machine.lineage();
     }
 

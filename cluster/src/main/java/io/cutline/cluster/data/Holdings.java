@@ -21,7 +21,7 @@ import java.util.concurrent.atomic.AtomicReference;
  * @param lastIndex that of the last entry with writes, or -1
  * @param readThrough the index at which the files end, or have their first flaw
  */
-public record Holdings(Lineage lineage, long lastIndex, long readThrough) {
+public record Holdings(LogLineage lineage, long lastIndex, long readThrough) {
     /** By the checkpoint, if that is sound, and the log's entries up to an index. Changes nothing. */
     public static Holdings in(Path folder, UUID group, long throughIndex) throws IOException {
         ClosedLog log = new ClosedLog(ReplicaFolder.logOfShardsIn(folder), group);
@@ -29,8 +29,8 @@ public record Holdings(Lineage lineage, long lastIndex, long readThrough) {
         Position from = checkpoint.isPresent()
                 ? checkpoint.get().position()
                 : log.first().map(first -> new Position(0, first.index() - 1)).orElse(Position.NONE);
-        AtomicReference<Lineage> lineage = new AtomicReference<>(
-                checkpoint.map(GroupFiles.Checkpoint::knownLineage).orElse(new Lineage(0, List.of())));
+        AtomicReference<LogLineage> lineage = new AtomicReference<>(
+                checkpoint.map(GroupFiles.Checkpoint::knownLineage).orElse(new LogLineage(0, List.of())));
         // With no checkpoint, the entry that began the log's first term may be gone.
         long undatedTerm = checkpoint.isEmpty() && from.index() >= 0
                 ? log.first().orElseThrow().term()
@@ -68,9 +68,9 @@ public record Holdings(Lineage lineage, long lastIndex, long readThrough) {
     }
 
     /** Whether a sound replica of the same group, with that lineage, is proved to have them all. */
-    public boolean areIn(Lineage theirs, long theirAppliedIndex) {
-        Lineage.Mark last = lineage.last();
-        if (last.equals(Lineage.Mark.NONE)) {
+    public boolean areIn(LogLineage theirs, long theirAppliedIndex) {
+        LogLineage.Mark last = lineage.last();
+        if (last.equals(LogLineage.Mark.NONE)) {
             // What a restore began with has no lineage. A salvage that drops any of it forgets later terms.
             return lastIndex < 0
                     || (theirAppliedIndex >= lastIndex && theirs.forgottenThrough() <= lineage.forgottenThrough());

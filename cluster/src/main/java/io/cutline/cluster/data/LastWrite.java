@@ -37,7 +37,7 @@ public final class LastWrite {
     }
 
     /** Whether a replica with that lineage is sure to have the write, and so all before it. */
-    public static boolean isIn(Lineage lineage, Machine.Position write) {
+    public static boolean isIn(LogLineage lineage, Machine.Position write) {
         return lineage.ends().stream().anyMatch(end -> end.term() == write.term() && end.index() >= write.index());
     }
 }

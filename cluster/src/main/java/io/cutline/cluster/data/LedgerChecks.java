@@ -3,10 +3,10 @@ package io.cutline.cluster.data;
 import io.cutline.core.rpc.BootClock;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Transport;
-import io.cutline.net.state.Catalog;
-import io.cutline.net.state.GroupInfo;
-import io.cutline.net.state.IndexInfo;
-import io.cutline.net.state.Timings;
+import io.cutline.metadata.GroupInfo;
+import io.cutline.metadata.IndexInfo;
+import io.cutline.metadata.MetadataView;
+import io.cutline.metadata.Timings;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -40,9 +40,9 @@ public final class LedgerChecks {
      * @param seqNos for each shard
      * @param marks for each group in turn, or none
      */
-    public record Floor(int epoch, long[] seqNos, List<Lineage.Mark> marks) {
+    public record Floor(int epoch, long[] seqNos, List<LogLineage.Mark> marks) {
         /** Whether a group in that state has all of this. An epoch that is over binds nobody, and a later one is beyond judging. */
-        boolean isMetBy(IndexInfo index, GroupInfo group, long[] groupSeqNos, Lineage lineage) {
+        boolean isMetBy(IndexInfo index, GroupInfo group, long[] groupSeqNos, LogLineage lineage) {
             if (epoch != index.epoch()) {
                 return epoch < index.epoch();
             }
@@ -50,14 +50,14 @@ public final class LedgerChecks {
         }
 
         /** Whether the group at that place lacks a write. New writes can hide that from its numbers, but not from its lineage. */
-        public boolean isMissedBy(int place, GroupInfo group, long[] groupSeqNos, Optional<Lineage> lineage) {
+        public boolean isMissedBy(int place, GroupInfo group, long[] groupSeqNos, Optional<LogLineage> lineage) {
             return lineage.filter(held -> held.lacks(markAt(place))).isPresent()
                     || IntStream.range(0, group.shardCount())
                             .anyMatch(i -> groupSeqNos[i] < seqNos[group.firstShard() + i]);
         }
 
-        public Lineage.Mark markAt(int place) {
-            return marks.isEmpty() ? Lineage.Mark.NONE : marks.get(place);
+        public LogLineage.Mark markAt(int place) {
+            return marks.isEmpty() ? LogLineage.Mark.NONE : marks.get(place);
         }
     }
 
@@ -78,7 +78,7 @@ public final class LedgerChecks {
             Rpc.of("group.floors", Rpc.Lane.CONTROL, Question.class, Answer.class);
 
     private final Transport transport;
-    private final Catalog catalog;
+    private final MetadataView catalog;
     private final Supplier<Optional<String>> metadataLeader;
     private volatile Optional<Heard> heard = Optional.empty();
     private CompletableFuture<?> call = CompletableFuture.completedFuture(null);
@@ -86,11 +86,12 @@ public final class LedgerChecks {
     private long askedNanos;
     private int repeats;
 
-    public LedgerChecks(Transport transport, Catalog catalog, Supplier<Optional<String>> metadataLeader) {
+    public LedgerChecks(Transport transport, MetadataView catalog, Supplier<Optional<String>> metadataLeader) {
         this(transport, catalog, metadataLeader, BootClock::nanoTime);
     }
 
-    LedgerChecks(Transport transport, Catalog catalog, Supplier<Optional<String>> metadataLeader, LongSupplier clock) {
+    LedgerChecks(
+            Transport transport, MetadataView catalog, Supplier<Optional<String>> metadataLeader, LongSupplier clock) {
         this.clock = clock;
         askedNanos = clock.getAsLong() - GAP_NANOS;
         this.transport = transport;

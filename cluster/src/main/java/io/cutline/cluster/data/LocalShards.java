@@ -1,6 +1,6 @@
 package io.cutline.cluster.data;
 
-import io.cutline.net.state.IndexInfo;
+import io.cutline.metadata.IndexInfo;
 import io.cutline.shard.Shard;
 import java.util.Optional;
 import java.util.UUID;

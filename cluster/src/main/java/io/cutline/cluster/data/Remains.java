@@ -7,14 +7,14 @@ import java.util.Comparator;
  *
  * @param everyShard false if a damaged shard would lose documents
  */
-public record Remains(Lineage lineage, boolean everyShard) {
+public record Remains(LogLineage lineage, boolean everyShard) {
     public static final Comparator<Remains> BY_WORTH = Comparator.comparing(Remains::everyShard)
             .thenComparingLong(remains -> remains.lineage().last().term())
             .thenComparingLong(remains -> remains.lineage().last().index());
 
     /** Whether these hold every write that the others do, and more. */
     public boolean extend(Remains others) {
-        Lineage.Mark theirs = others.lineage().last();
+        LogLineage.Mark theirs = others.lineage().last();
         return everyShard
                 && lineage.reaches(theirs)
                 && !lineage.lacks(theirs)

@@ -4,8 +4,8 @@ import io.cutline.cluster.disk.ReplicaFolder;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.disk.Durable;
 import io.cutline.core.wire.Codec;
-import io.cutline.net.state.GroupInfo;
-import io.cutline.net.state.IndexInfo;
+import io.cutline.metadata.GroupInfo;
+import io.cutline.metadata.IndexInfo;
 import io.cutline.raft.ClosedLog;
 import io.cutline.raft.CorruptReplicaException;
 import io.cutline.raft.RaftReplica;
@@ -57,7 +57,7 @@ public final class Salvage {
     /** What {@link #copy} would keep. Slow, since it reads every file. */
     public Remains assess(Path folder) throws IOException {
         Plan plan = plan(folder);
-        AtomicReference<Lineage> lineage = new AtomicReference<>(plan.from().knownLineage());
+        AtomicReference<LogLineage> lineage = new AtomicReference<>(plan.from().knownLineage());
         log(folder)
                 .replayAfter(
                         plan.from().position(),
@@ -123,7 +123,7 @@ public final class Salvage {
         }
         Position start = new Position(term, lastIndex + 1);
         // A copy that lacks documents must not pass for one that contains a replica which has them.
-        Lineage lineage = plan.everyShard() ? reached.knownLineage() : Lineage.unknownThrough(start);
+        LogLineage lineage = plan.everyShard() ? reached.knownLineage() : LogLineage.unknownThrough(start);
         new GroupFiles.Checkpoint(start, mapping, reached.seqNos(), Optional.of(lineage)).writeIn(shards);
         log(into).beginAfter(start, List.of(self));
     }

@@ -1,8 +1,8 @@
 package io.cutline.cluster.data;
 
 import io.cutline.cluster.disk.ReplicaFolder;
-import io.cutline.net.state.GroupInfo;
-import io.cutline.net.state.IndexInfo;
+import io.cutline.metadata.GroupInfo;
+import io.cutline.metadata.IndexInfo;
 import io.cutline.raft.ClosedLog;
 import io.cutline.raft.recovery.Machine.Position;
 import java.io.IOException;

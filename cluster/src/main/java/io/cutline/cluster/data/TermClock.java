@@ -12,9 +12,9 @@ record TermClock(long firstMillis, long firstNanos) {
 
     /**
      * A term begins before every earlier one did, since nothing says how long ago that was. The wall clock decides only how far before,
-     * by which a {@link Lineage} tells two leaders of one term apart.
+     * by which a {@link LogLineage} tells two leaders of one term apart.
      */
-    static TermClock after(Lineage earlier, long wallMillis, long nowNanos) {
+    static TermClock after(LogLineage earlier, long wallMillis, long nowNanos) {
         return new TermClock(
                 earlier.last().termBeganMillis() - 1 - Math.floorMod(wallMillis, MOST_STEP_BACK_MILLIS), nowNanos);
     }

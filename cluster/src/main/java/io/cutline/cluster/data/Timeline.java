@@ -2,7 +2,7 @@ package io.cutline.cluster.data;
 
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.wire.Added;
-import io.cutline.net.state.Timings;
+import io.cutline.metadata.Timings;
 import io.cutline.raft.LeaderLog;
 import io.cutline.raft.RaftReplica;
 import io.cutline.raft.recovery.Machine;
@@ -40,12 +40,12 @@ public final class Timeline {
     /** The group's numbers after one log entry. */
     public static final class Note {
         private final long[] seqNos;
-        private final Lineage.Mark mark;
+        private final LogLineage.Mark mark;
         private final long committedNanos;
         private long revealedNanos = NEVER;
         private Note previous;
 
-        private Note(long[] seqNos, Lineage.Mark mark, long committedNanos, Note previous) {
+        private Note(long[] seqNos, LogLineage.Mark mark, long committedNanos, Note previous) {
             this.mark = mark;
             this.seqNos = seqNos;
             this.committedNanos = committedNanos;
@@ -68,11 +68,11 @@ public final class Timeline {
      * @param abridged whether it knows of older terms than it tells
      */
     public record Origin(
-            Lineage.Mark vouched,
-            Lineage newest,
+            LogLineage.Mark vouched,
+            LogLineage newest,
             @Added(tag = 0, skippable = true) boolean abridged) {
         public Origin abridge() {
-            Lineage recent = newest.recent();
+            LogLineage recent = newest.recent();
             return new Origin(
                     vouched, recent, recent.ends().size() < newest.ends().size());
         }
@@ -80,7 +80,7 @@ public final class Timeline {
 
     private final Scheduler scheduler;
     private final Deque<Note> notes = new ArrayDeque<>();
-    private Lineage lineage = Lineage.unknownThrough(Machine.Position.NONE);
+    private LogLineage lineage = LogLineage.unknownThrough(Machine.Position.NONE);
     private final BracketWidths widths = new BracketWidths();
     private final Supplier<Timings> timings;
     private long holdNanos;
@@ -103,7 +103,7 @@ public final class Timeline {
     }
 
     /** Notes each shard's newest number, before anything may reveal it. */
-    public synchronized Note committed(long[] seqNos, Lineage lineage) {
+    public synchronized Note committed(long[] seqNos, LogLineage lineage) {
         long now = scheduler.nanoTime();
         this.lineage = lineage;
         notes.addLast(new Note(seqNos, lineage.last(), now, notes.peekLast()));

@@ -1,6 +1,6 @@
 package io.cutline.cluster.data;
 
-import io.cutline.net.state.LeaderTime;
+import io.cutline.metadata.LeaderTime;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;

@@ -22,7 +22,7 @@ import java.util.UUID;
  *     document by the same mapping
  * @param shippedZones false below wire level 8, where dates go by each JDK's zone rules
  */
-record WriteEntry(
+public record WriteEntry(
         long timeMillis,
         Optional<Mapping> mapping,
         List<Part> parts,
@@ -39,7 +39,7 @@ record WriteEntry(
     /** @param id the same in every attempt to send these writes, whichever others share an entry with them */
     record Part(UUID id, List<ShardWrites> shards) {}
 
-    record ShardWrites(int shard, List<Write> writes) {}
+    public record ShardWrites(int shard, List<Write> writes) {}
 
     /**
      * The sources that may be wide documents.
@@ -66,12 +66,12 @@ record WriteEntry(
                 widest, bytes.values().stream().mapToLong(Long::longValue).sum()));
     }
 
-    static boolean isWide(Write write) {
+    public static boolean isWide(Write write) {
         return sizeOf(write) > Shard.WIDE_SOURCE_BYTES;
     }
 
     /** Roughly what a write adds to an entry. */
-    static int sizeOf(Write write) {
+    public static int sizeOf(Write write) {
         int bytes = 64 + write.id().length();
         for (byte[] source : write.sources()) {
             bytes += source.length;

@@ -103,7 +103,7 @@ public final class WriteGate {
 
     /** For a document that has been read, while it waits to be sent. Reads get a quarter, and a wide one gives way to writes. */
     boolean admitRead(int bytes) {
-        long ahead = bytes > Documents.NARROW_BYTES ? underWay.usedBytes() : readBytes.get();
+        long ahead = bytes > GroupCalls.NARROW_BYTES ? underWay.usedBytes() : readBytes.get();
         boolean admitted = ahead <= underWay.allowanceBytes() / 4 && underWay.tryCharge(bytes);
         if (admitted) {
             readBytes.addAndGet(bytes);

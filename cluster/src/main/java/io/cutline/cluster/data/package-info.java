@@ -1,7 +1,7 @@
 /**
  * Documents in replicated groups of shards.
  *
- * <p>A write goes from {@link io.cutline.cluster.data.Documents}, on any node, to its group's leader, into the Raft log,
+ * <p>A write goes from {@link io.cutline.cluster.write.Documents}, on any node, to its group's leader, into the Raft log,
  * and from there into the shard on every replica. The leader notes it on the group's {@link
  * io.cutline.cluster.data.Timeline} and holds the reply for a moment, which is all that cuts cost the write path.
  */

@@ -1,6 +1,6 @@
 package io.cutline.cluster.discovery;
 
-import io.cutline.net.state.NodeInfo;
+import io.cutline.metadata.NodeInfo;
 import io.cutline.net.transport.AddressedTransport;
 import java.util.HashMap;
 import java.util.List;

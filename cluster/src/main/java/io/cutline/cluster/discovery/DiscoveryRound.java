@@ -2,7 +2,7 @@ package io.cutline.cluster.discovery;
 
 import io.cutline.cluster.disk.Roster;
 import io.cutline.cluster.placement.InitialPlacement;
-import io.cutline.net.state.GroupInfo;
+import io.cutline.metadata.GroupInfo;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;

@@ -1,8 +1,8 @@
 package io.cutline.cluster.discovery;
 
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.IndexInfo;
-import io.cutline.net.state.Timings;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.NodeHash;
+import io.cutline.metadata.Timings;
 import java.time.Duration;
 
 /**
@@ -63,7 +63,7 @@ final class GreetingTurns {
     void greeted(boolean silent) {
         silences = silent ? silences + 1 : 0;
         restRounds = silent
-                ? IndexInfo.shardOf(self + " " + silences, FIRST_REST_ROUNDS << Math.min(silences - 1, MOST_DOUBLINGS))
+                ? NodeHash.of(self + " " + silences, FIRST_REST_ROUNDS << Math.min(silences - 1, MOST_DOUBLINGS))
                 : 0;
     }
 
@@ -83,8 +83,7 @@ final class GreetingTurns {
             return false;
         }
         int stride = stride(state);
-        boolean isItsTurn =
-                roundsAdrift % stride == (stride > MAX_STRIDE ? IndexInfo.shardOf(self, stride) : stride - 1);
+        boolean isItsTurn = roundsAdrift % stride == (stride > MAX_STRIDE ? NodeHash.of(self, stride) : stride - 1);
         roundsAdrift = following ? 0 : roundsAdrift + 1;
         return following || isItsTurn;
     }

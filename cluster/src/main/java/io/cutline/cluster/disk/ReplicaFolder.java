@@ -1,7 +1,7 @@
 package io.cutline.cluster.disk;
 
 import io.cutline.core.disk.Durable;
-import io.cutline.net.state.GroupInfo;
+import io.cutline.metadata.GroupInfo;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

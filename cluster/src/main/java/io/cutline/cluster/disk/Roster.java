@@ -1,8 +1,8 @@
 package io.cutline.cluster.disk;
 
 import io.cutline.core.wire.Added;
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.GroupInfo;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.GroupInfo;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;

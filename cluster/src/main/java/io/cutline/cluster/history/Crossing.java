@@ -1,8 +1,8 @@
 package io.cutline.cluster.history;
 
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.GroupInfo;
-import io.cutline.net.state.History;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.GroupInfo;
+import io.cutline.metadata.History;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;

@@ -2,7 +2,7 @@ package io.cutline.cluster.history;
 
 import io.cutline.cluster.data.Holdings;
 import io.cutline.cluster.data.LastWrite;
-import io.cutline.cluster.data.Lineage;
+import io.cutline.cluster.data.LogLineage;
 import io.cutline.cluster.discovery.Discovery;
 import io.cutline.cluster.discovery.Stranger;
 import io.cutline.cluster.disk.DataFolder;
@@ -13,10 +13,10 @@ import io.cutline.cluster.meta.MetadataClient;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.ThreadScheduler;
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.Doubt;
-import io.cutline.net.state.GroupInfo;
-import io.cutline.net.state.NodeInfo;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.Doubt;
+import io.cutline.metadata.GroupInfo;
+import io.cutline.metadata.NodeInfo;
 import io.cutline.net.transport.NettyTransport;
 import io.cutline.raft.recovery.Machine;
 import java.io.IOException;
@@ -61,7 +61,7 @@ public final class Histories implements AutoCloseable {
     private final StoredState stored;
     private final MetadataClient client;
     private final DataFolder folder;
-    private final Turnstile turnstile;
+    private final HistoryChangeLock turnstile;
     private final ThreadScheduler thread = new ThreadScheduler("histories");
     private volatile String objection = UNJUDGED;
 
@@ -73,7 +73,7 @@ public final class Histories implements AutoCloseable {
             StoredState stored,
             MetadataClient client,
             DataFolder folder,
-            Function<UUID, Optional<Lineage>> applied) {
+            Function<UUID, Optional<LogLineage>> applied) {
         this.self = self;
         this.transport = transport;
         this.discovery = discovery;
@@ -82,7 +82,7 @@ public final class Histories implements AutoCloseable {
         this.folder = folder;
         // An override must reach the nodes that are no voters, also when none has had a leader since it started.
         stored.newest().nodes().values().forEach(node -> transport.learnIfUnknown(node.name(), node.transport()));
-        turnstile = new Turnstile(self.transport(), transport, stored::isCrossing, client::sync);
+        turnstile = new HistoryChangeLock(self.transport(), transport, stored::isCrossing, client::sync);
         transport.serve(
                 HAS,
                 (_, write) -> CompletableFuture.completedFuture(
@@ -133,7 +133,7 @@ public final class Histories implements AutoCloseable {
 
     private ClusterState currentStateOf(Stranger stranger) {
         ClusterState state = transport
-                .callAddress(stranger.address(), Turnstile.CURRENT, Rpc.Empty.INSTANCE, CALL_TIMEOUT)
+                .callAddress(stranger.address(), HistoryChangeLock.CURRENT, Rpc.Empty.INSTANCE, CALL_TIMEOUT)
                 .join();
         if (!Roster.of(state).sharesHistoryWith(stranger.roster())) {
             throw ErrorCode.VERSION_CONFLICT.error("node ", stranger.name(), " has changed its history: look again");
@@ -181,7 +181,7 @@ public final class Histories implements AutoCloseable {
         return CompletableFuture.supplyAsync(
                 () -> {
                     Stranger other = onlyOtherHistory();
-                    try (Turnstile.Turn _ = turnToJoin(other)) {
+                    try (HistoryChangeLock.Turn _ = turnToJoin(other)) {
                         return abandonFor(currentStateOf(other));
                     } catch (IOException e) {
                         throw ErrorCode.UNAVAILABLE.error("cannot record the change of history: ", e.getMessage());
@@ -191,7 +191,7 @@ public final class Histories implements AutoCloseable {
     }
 
     /** A voter that has left that history counts in its quorum until it stops, so that history may be about to end. */
-    private Turnstile.Turn turnToJoin(Stranger other) {
+    private HistoryChangeLock.Turn turnToJoin(Stranger other) {
         return turnstile
                 .tryAmong(discovery.strangers().stream()
                         .filter(stranger -> stranger.roster().sharesHistoryWith(other.roster()))
@@ -203,7 +203,7 @@ public final class Histories implements AutoCloseable {
     }
 
     /** For an override. Empty if any node in reach is changing its history. */
-    public Optional<Turnstile.Turn> turnToOverride() {
+    public Optional<HistoryChangeLock.Turn> turnToOverride() {
         Map<String, String> addresses = new TreeMap<>();
         discovery.roster().ifPresent(roster -> addresses.putAll(roster.addresses()));
         stored.newest().nodes().values().forEach(node -> addresses.put(node.name(), node.transport()));

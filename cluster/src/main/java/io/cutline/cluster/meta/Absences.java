@@ -1,6 +1,6 @@
 package io.cutline.cluster.meta;
 
-import io.cutline.net.state.ClusterState;
+import io.cutline.metadata.ClusterState;
 import java.util.HashMap;
 import java.util.Map;
 

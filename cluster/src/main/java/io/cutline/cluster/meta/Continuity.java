@@ -1,7 +1,7 @@
 package io.cutline.cluster.meta;
 
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.Doubt;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.Doubt;
 import java.util.List;
 import java.util.Optional;
 

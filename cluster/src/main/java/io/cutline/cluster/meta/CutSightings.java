@@ -1,7 +1,7 @@
 package io.cutline.cluster.meta;
 
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.NamedCut;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.NamedCut;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;

@@ -1,9 +1,9 @@
 package io.cutline.cluster.meta;
 
 import io.cutline.core.wire.WireLevel;
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.GroupChange;
-import io.cutline.net.state.GroupInfo;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.GroupChange;
+import io.cutline.metadata.GroupInfo;
 import io.cutline.raft.RaftReplica;
 import java.util.HashMap;
 import java.util.List;

@@ -1,11 +1,11 @@
 package io.cutline.cluster.meta;
 
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.Deletion;
-import io.cutline.net.state.Fences;
-import io.cutline.net.state.GroupInfo;
-import io.cutline.net.state.Holder;
-import io.cutline.net.state.OtherClocks;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.Deletion;
+import io.cutline.metadata.Fences;
+import io.cutline.metadata.GroupInfo;
+import io.cutline.metadata.Holder;
+import io.cutline.metadata.OtherClocks;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;

@@ -2,8 +2,8 @@ package io.cutline.cluster.meta;
 
 import io.cutline.core.rpc.AwakeClock;
 import io.cutline.core.rpc.Scheduler;
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.IndexInfo;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.IndexInfo;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;

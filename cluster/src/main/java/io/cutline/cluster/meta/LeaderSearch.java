@@ -5,10 +5,10 @@ import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.NoReply;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.GroupInfo;
-import io.cutline.net.state.NodeInfo;
-import io.cutline.net.state.Timings;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.GroupInfo;
+import io.cutline.metadata.NodeInfo;
+import io.cutline.metadata.Timings;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashSet;
@@ -305,7 +305,8 @@ final class LeaderSearch {
 
     /** A crowd that the state does not show yet. */
     private boolean isInAThrong() {
-        boolean toldSo = throngNanos.stream().anyMatch(nanos -> scheduler.nanoTime() - nanos < Throng.MEMORY.toNanos());
+        boolean toldSo =
+                throngNanos.stream().anyMatch(nanos -> scheduler.nanoTime() - nanos < RefusedNodes.MEMORY.toNanos());
         return (toldSo && !writeLease.isHeld()) || (unlisted.getAsInt() > MembershipTimeouts.CROWD && leader.isEmpty());
     }
 

@@ -2,7 +2,7 @@ package io.cutline.cluster.meta;
 
 import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.Scheduler;
-import io.cutline.net.state.OtherClocks;
+import io.cutline.metadata.OtherClocks;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;

@@ -7,11 +7,11 @@ import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
 import io.cutline.core.wire.Added;
-import io.cutline.net.state.Catalog;
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.GroupInfo;
-import io.cutline.net.state.Role;
-import io.cutline.net.state.User;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.GroupInfo;
+import io.cutline.metadata.MetadataView;
+import io.cutline.metadata.Role;
+import io.cutline.metadata.User;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -63,7 +63,7 @@ public final class Logins {
     private final Transport transport;
     private final Scheduler scheduler;
     private final AwakeClock awake;
-    private final Catalog catalog;
+    private final MetadataView catalog;
     private final LongFunction<CompletableFuture<Void>> spreadToWriters;
     private final Lease word;
     private volatile Known told = new Known(0, Map.of(), Map.of());
@@ -87,7 +87,7 @@ public final class Logins {
     public Logins(
             Transport transport,
             Scheduler scheduler,
-            Catalog catalog,
+            MetadataView catalog,
             LongFunction<CompletableFuture<Void>> spreadToWriters) {
         this.transport = transport;
         this.scheduler = scheduler;

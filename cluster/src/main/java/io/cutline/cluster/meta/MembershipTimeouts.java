@@ -1,10 +1,10 @@
 package io.cutline.cluster.meta;
 
 import com.google.common.collect.Comparators;
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.IndexInfo;
-import io.cutline.net.state.NodeInfo;
-import io.cutline.net.state.Timings;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.NodeHash;
+import io.cutline.metadata.NodeInfo;
+import io.cutline.metadata.Timings;
 import java.time.Duration;
 
 /**
@@ -46,7 +46,7 @@ record MembershipTimeouts(int nodes, Timings timings) {
     /** For how long it then waits, having met with so many silences. */
     Duration turnOf(String node, int silences) {
         int stretch = 1 << Math.clamp(silences - 1, 0, MOST_DOUBLINGS);
-        return AN_ELECTION.plus(TURN.multipliedBy((long) stretch * IndexInfo.shardOf(node + " " + silences, nodes)));
+        return AN_ELECTION.plus(TURN.multipliedBy((long) stretch * NodeHash.of(node + " " + silences, nodes)));
     }
 
     /**
@@ -55,7 +55,7 @@ record MembershipTimeouts(int nodes, Timings timings) {
      */
     Duration restOf(String node, long nowNanos) {
         int spreadMillis = 1 + (int) longestRest().toMillis() / 4;
-        return longestRest().minusMillis(IndexInfo.shardOf(node + " " + nowNanos, spreadMillis));
+        return longestRest().minusMillis(NodeHash.of(node + " " + nowNanos, spreadMillis));
     }
 
     /** Short enough for the lease to last. */

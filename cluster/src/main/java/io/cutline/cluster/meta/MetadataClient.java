@@ -9,16 +9,16 @@ import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
 import io.cutline.core.wire.Codec;
 import io.cutline.core.wire.WireLevel;
-import io.cutline.net.state.Asker;
-import io.cutline.net.state.Catalog;
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.Deletion;
-import io.cutline.net.state.FormerNames;
-import io.cutline.net.state.GroupInfo;
-import io.cutline.net.state.LeaderTime;
-import io.cutline.net.state.NamedCut;
-import io.cutline.net.state.NodeInfo;
-import io.cutline.net.state.OtherClocks;
+import io.cutline.metadata.ClientPresence;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.Deletion;
+import io.cutline.metadata.FormerNames;
+import io.cutline.metadata.GroupInfo;
+import io.cutline.metadata.LeaderTime;
+import io.cutline.metadata.MetadataView;
+import io.cutline.metadata.NamedCut;
+import io.cutline.metadata.NodeInfo;
+import io.cutline.metadata.OtherClocks;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -44,7 +44,7 @@ import java.util.stream.Collectors;
  * This node's view of the metadata, and its way to change it. The first state that it shows was confirmed by a quorum after this
  * process began, and later ones are newer, so nothing is ever done on the word of an old disk or a deposed leader.
  */
-public final class MetadataClient implements Catalog {
+public final class MetadataClient implements MetadataView {
     public static final Duration LEASE = Lease.LENGTH;
 
     private static final Duration SYNC_TIMEOUT = Duration.ofMillis(1500);
@@ -123,7 +123,7 @@ public final class MetadataClient implements Catalog {
                 otherClocks,
                 "this node has not heard from the metadata's leader for over %d s, so it cannot tell which indices still exist"
                         .formatted(Lease.LENGTH.toSeconds()));
-        writeLease = new Lease(scheduler, otherClocks, Catalog.describeLapse(self.name()));
+        writeLease = new Lease(scheduler, otherClocks, MetadataView.describeLapse(self.name()));
         search = new LeaderSearch(
                 self.withIncarnation(Optional.empty()), transport, scheduler, voters, new Polled(), lease, writeLease);
     }
@@ -254,7 +254,7 @@ public final class MetadataClient implements Catalog {
 
     /**
      * Applies a command once, however often it has to be sent. Gives the version of a state that shows it. If no leader answers,
-     * the command is applied before any that is submitted afterwards, or never. It is not sent once the current {@link Asker} has gone.
+     * the command is applied before any that is submitted afterwards, or never. It is not sent once the current {@link ClientPresence} has gone.
      */
     public CompletableFuture<Long> submit(Command command) {
         long expiredNanos = awakeClock.nanoTime() + CHANGE_PATIENCE.toNanos();
@@ -301,7 +301,7 @@ public final class MetadataClient implements Catalog {
     private CompletableFuture<Optional<Long>> submit(Command command, BooleanSupplier isFresh, Duration timeout) {
         UUID id = UUID.randomUUID();
         long deadlineNanos = scheduler.nanoTime() + CHANGE_PATIENCE.toNanos();
-        Asker asker = Asker.current();
+        ClientPresence asker = ClientPresence.current();
         long knownVersion = Math.max(1, state().version());
         AtomicBoolean wasSent = new AtomicBoolean();
         CompletableFuture<Optional<MetadataMachine.Outcome>> reply = new CompletableFuture<>();
@@ -313,7 +313,7 @@ public final class MetadataClient implements Catalog {
                         return CompletableFuture.completedFuture(Optional.empty());
                     }
                     // A client may hang up at any time, so what is sent for one lasts only as long as this attempt.
-                    long spareNanos = asker.equals(Asker.THE_NODE)
+                    long spareNanos = asker.equals(ClientPresence.THE_NODE)
                             ? 0
                             : Math.max(0, deadlineNanos - scheduler.nanoTime() - timeout.toNanos());
                     var request = new MetadataMachine.Request(
@@ -331,8 +331,8 @@ public final class MetadataClient implements Catalog {
     }
 
     /** The leader must answer first, or the change could wait in a broken link while its client gives up. */
-    private CompletableFuture<Boolean> isStillAskedFor(Asker asker, String leader, Duration timeout) {
-        return asker.equals(Asker.THE_NODE)
+    private CompletableFuture<Boolean> isStillAskedFor(ClientPresence asker, String leader, Duration timeout) {
+        return asker.equals(ClientPresence.THE_NODE)
                 ? CompletableFuture.completedFuture(true)
                 : transport
                         .call(leader, MetadataCalls.SYNC, syncFrom(versionedState), timeout)

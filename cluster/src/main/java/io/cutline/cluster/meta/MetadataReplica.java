@@ -2,8 +2,8 @@ package io.cutline.cluster.meta;
 
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.GroupInfo;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.GroupInfo;
 import io.cutline.raft.RaftReplica;
 import io.cutline.raft.Replica;
 import java.io.IOException;

@@ -1,8 +1,8 @@
 package io.cutline.cluster.meta;
 
 import io.cutline.cluster.disk.ReplicaFolder;
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.GroupInfo;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.GroupInfo;
 import io.cutline.raft.CheckedFile;
 import io.cutline.raft.ClosedLog;
 import io.cutline.raft.CorruptReplicaException;

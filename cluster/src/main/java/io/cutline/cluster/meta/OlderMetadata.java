@@ -3,7 +3,7 @@ package io.cutline.cluster.meta;
 import io.cutline.cluster.disk.DataFolder;
 import io.cutline.cluster.disk.ReplicaFolder;
 import io.cutline.cluster.disk.Roster;
-import io.cutline.net.state.GroupInfo;
+import io.cutline.metadata.GroupInfo;
 import io.cutline.raft.ClosedLog;
 import io.cutline.raft.CorruptReplicaException;
 import io.cutline.raft.recovery.Machine;

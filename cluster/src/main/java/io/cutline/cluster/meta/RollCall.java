@@ -1,8 +1,8 @@
 package io.cutline.cluster.meta;
 
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.History;
-import io.cutline.net.state.IndexInfo;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.History;
+import io.cutline.metadata.IndexInfo;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;

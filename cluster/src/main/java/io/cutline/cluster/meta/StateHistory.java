@@ -2,7 +2,7 @@ package io.cutline.cluster.meta;
 
 import io.cutline.core.wire.Codec;
 import io.cutline.core.wire.Measure;
-import io.cutline.net.state.ClusterState;
+import io.cutline.metadata.ClusterState;
 import java.lang.ref.Reference;
 import java.lang.ref.SoftReference;
 import java.util.HashMap;

@@ -1,7 +1,7 @@
 package io.cutline.cluster.meta;
 
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.History;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.History;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 

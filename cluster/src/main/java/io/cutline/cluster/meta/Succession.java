@@ -1,9 +1,9 @@
 package io.cutline.cluster.meta;
 
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.CutChange;
-import io.cutline.net.state.History.Weight;
-import io.cutline.net.state.LastServed;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.CutChange;
+import io.cutline.metadata.History.Weight;
+import io.cutline.metadata.LastServed;
 
 /** Makes the next state from a command, with the version and the records that every change brings. */
 public final class Succession {

@@ -1,6 +1,6 @@
 package io.cutline.cluster.placement;
 
-import io.cutline.net.state.GroupInfo;
+import io.cutline.metadata.GroupInfo;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;

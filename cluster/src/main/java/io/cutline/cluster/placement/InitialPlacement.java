@@ -1,12 +1,12 @@
 package io.cutline.cluster.placement;
 
 import io.cutline.core.ErrorCode;
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.GroupInfo;
-import io.cutline.net.state.IndexSettings;
-import io.cutline.net.state.Learners;
-import io.cutline.net.state.NodeInfo;
-import io.cutline.net.state.Timings;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.GroupInfo;
+import io.cutline.metadata.IndexSettings;
+import io.cutline.metadata.Learners;
+import io.cutline.metadata.NodeInfo;
+import io.cutline.metadata.Timings;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;

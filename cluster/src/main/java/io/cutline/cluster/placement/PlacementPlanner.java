@@ -1,13 +1,13 @@
 package io.cutline.cluster.placement;
 
 import io.cutline.cluster.disk.DiskRoom;
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.GroupChange;
-import io.cutline.net.state.GroupInfo;
-import io.cutline.net.state.IndexInfo;
-import io.cutline.net.state.Learners;
-import io.cutline.net.state.NodeInfo;
-import io.cutline.net.state.Timings;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.GroupChange;
+import io.cutline.metadata.GroupInfo;
+import io.cutline.metadata.IndexInfo;
+import io.cutline.metadata.Learners;
+import io.cutline.metadata.NodeInfo;
+import io.cutline.metadata.Timings;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -240,7 +240,7 @@ public final class PlacementPlanner {
 
     /**
      * Takes one voter away, once the learners have gone. So a move to one voter starts from two, needs both, and is never given
-     * up, which a {@link io.cutline.net.state.Deletion} relies on.
+     * up, which a {@link io.cutline.metadata.Deletion} relies on.
      */
     private void shrink(GroupInfo group, Takers choice) {
         List<String> voters = group.target();

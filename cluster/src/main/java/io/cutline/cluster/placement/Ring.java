@@ -1,7 +1,7 @@
 package io.cutline.cluster.placement;
 
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.IndexInfo;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.NodeHash;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -20,7 +20,7 @@ final class Ring {
         Map<String, Double> turn = new HashMap<>();
         // By hash, since nodes with like names tend to fail together.
         nodes.stream()
-                .sorted(Comparator.comparingInt(node -> IndexInfo.shardOf(node, Integer.MAX_VALUE)))
+                .sorted(Comparator.comparingInt(node -> NodeHash.of(node, Integer.MAX_VALUE)))
                 .collect(Collectors.groupingBy(state::zoneOf))
                 .values()
                 .forEach(zone ->

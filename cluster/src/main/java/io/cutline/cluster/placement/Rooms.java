@@ -1,8 +1,8 @@
 package io.cutline.cluster.placement;
 
 import io.cutline.cluster.disk.DiskRoom;
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.GroupInfo;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.GroupInfo;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;

@@ -1,9 +1,9 @@
 package io.cutline.cluster.placement;
 
 import io.cutline.cluster.disk.DiskRoom;
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.GroupInfo;
-import io.cutline.net.state.IndexInfo;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.GroupInfo;
+import io.cutline.metadata.IndexInfo;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;

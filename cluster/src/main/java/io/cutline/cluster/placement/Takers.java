@@ -1,8 +1,8 @@
 package io.cutline.cluster.placement;
 
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.GroupInfo;
-import io.cutline.net.state.NodeInfo;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.GroupInfo;
+import io.cutline.metadata.NodeInfo;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

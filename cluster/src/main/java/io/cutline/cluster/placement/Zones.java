@@ -1,6 +1,6 @@
 package io.cutline.cluster.placement;
 
-import io.cutline.net.state.ClusterState;
+import io.cutline.metadata.ClusterState;
 import java.util.List;
 
 /** A group's replicas should be in different zones. Nodes that name none are all in the same one. */

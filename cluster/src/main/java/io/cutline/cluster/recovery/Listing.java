@@ -2,8 +2,8 @@ package io.cutline.cluster.recovery;
 
 import io.cutline.cluster.disk.ReplicaFolder;
 import io.cutline.core.wire.Added;
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.IndexInfo;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.IndexInfo;
 import io.cutline.raft.CheckedFile;
 import java.io.IOException;
 import java.nio.file.Path;

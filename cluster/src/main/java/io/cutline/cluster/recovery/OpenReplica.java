@@ -1,7 +1,7 @@
 package io.cutline.cluster.recovery;
 
 import io.cutline.core.rpc.BootClock;
-import io.cutline.net.state.GroupInfo;
+import io.cutline.metadata.GroupInfo;
 import io.cutline.raft.RaftReplica;
 import io.cutline.raft.Replica;
 import java.io.IOException;

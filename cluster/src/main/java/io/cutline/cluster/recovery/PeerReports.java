@@ -1,7 +1,7 @@
 package io.cutline.cluster.recovery;
 
 import io.cutline.cluster.data.Holdings;
-import io.cutline.net.state.GroupInfo;
+import io.cutline.metadata.GroupInfo;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

@@ -2,10 +2,10 @@ package io.cutline.cluster.recovery;
 
 import io.cutline.cluster.meta.Command;
 import io.cutline.core.CutlineException;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.GroupChange;
+import io.cutline.metadata.GroupInfo;
 import io.cutline.net.health.Peer;
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.GroupChange;
-import io.cutline.net.state.GroupInfo;
 import io.cutline.raft.RaftReplica;
 import java.time.Duration;
 import java.util.Comparator;

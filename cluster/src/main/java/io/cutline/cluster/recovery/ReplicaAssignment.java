@@ -2,7 +2,7 @@ package io.cutline.cluster.recovery;
 
 import io.cutline.cluster.data.Salvage;
 import io.cutline.cluster.data.Seed;
-import io.cutline.net.state.GroupInfo;
+import io.cutline.metadata.GroupInfo;
 import io.cutline.raft.Replica;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -7,7 +7,7 @@ import io.cutline.core.rpc.Transport;
 import io.cutline.core.wire.Added;
 import io.cutline.core.wire.Since;
 import io.cutline.core.wire.WireLevel;
-import io.cutline.net.state.Doubt;
+import io.cutline.metadata.Doubt;
 import io.cutline.raft.RaftReplica;
 import java.time.Duration;
 import java.time.zone.ZoneRulesProvider;

@@ -2,7 +2,7 @@ package io.cutline.cluster.recovery;
 
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
-import io.cutline.net.state.GroupInfo;
+import io.cutline.metadata.GroupInfo;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;

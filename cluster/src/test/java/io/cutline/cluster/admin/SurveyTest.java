@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.cluster.recovery.ReplicaCalls;
 import io.cutline.cluster.recovery.ReplicaReport;
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.GroupInfo;
-import io.cutline.net.state.NodeInfo;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.GroupInfo;
+import io.cutline.metadata.NodeInfo;
 import io.cutline.raft.RaftReplica;
 import java.util.List;
 import java.util.Map;

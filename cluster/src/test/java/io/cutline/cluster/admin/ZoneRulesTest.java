@@ -3,7 +3,7 @@ package io.cutline.cluster.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.cluster.recovery.ReplicaCalls.NodeReport;
-import io.cutline.net.state.ClusterState;
+import io.cutline.metadata.ClusterState;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

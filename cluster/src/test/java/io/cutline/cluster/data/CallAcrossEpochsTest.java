@@ -5,16 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cutline.cluster.data.GroupCalls.Operation;
 import io.cutline.cluster.data.GroupCalls.Reply;
 import io.cutline.cluster.data.GroupCalls.Result;
+import io.cutline.cluster.write.LeaderCache;
+import io.cutline.cluster.write.LeaderCall;
 import io.cutline.core.data.Mapping;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.GroupInfo;
+import io.cutline.metadata.IndexInfo;
+import io.cutline.metadata.IndexSettings;
+import io.cutline.metadata.MetadataView;
+import io.cutline.metadata.NodeInfo;
 import io.cutline.net.health.PeerHealth;
 import io.cutline.net.relay.Relays;
 import io.cutline.net.relay.Tree;
-import io.cutline.net.state.Catalog;
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.GroupInfo;
-import io.cutline.net.state.IndexInfo;
-import io.cutline.net.state.IndexSettings;
-import io.cutline.net.state.NodeInfo;
 import io.cutline.shard.Write;
 import io.cutline.simulation.SimNode;
 import io.cutline.simulation.Simulation;
@@ -68,7 +70,7 @@ class CallAcrossEpochsTest {
         leader.serve(
                 GroupCalls.STATUS, (_, _) -> CompletableFuture.completedFuture(new GroupCalls.Leading.Yes(term, 0)));
         leader.serve(GroupCalls.REQUEST, (_, _) -> reply);
-        Catalog catalog = new Catalog() {
+        MetadataView catalog = new MetadataView() {
             @Override
             public ClusterState state() {
                 return new ClusterState(

@@ -10,13 +10,13 @@ import io.cutline.core.memory.ChildPool;
 import io.cutline.core.memory.MemoryPool;
 import io.cutline.core.memory.MemoryUse;
 import io.cutline.core.rpc.ThreadScheduler;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.Fences;
+import io.cutline.metadata.GroupInfo;
+import io.cutline.metadata.IndexInfo;
+import io.cutline.metadata.IndexSettings;
+import io.cutline.metadata.MetadataView;
 import io.cutline.net.health.PeerHealth;
-import io.cutline.net.state.Catalog;
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.Fences;
-import io.cutline.net.state.GroupInfo;
-import io.cutline.net.state.IndexInfo;
-import io.cutline.net.state.IndexSettings;
 import io.cutline.net.transport.NettyTransport;
 import io.cutline.raft.RaftReplica;
 import io.cutline.raft.RaftSettings;
@@ -56,7 +56,7 @@ class DataServiceTest {
             new IndexInfo("i", new UUID(0, 2), 0, true, IndexSettings.DEFAULT, Mapping.EMPTY, List.of(GROUP));
 
     private final AtomicReference<ClusterState> state = new AtomicReference<>(ClusterState.EMPTY.withIndex(INDEX));
-    private final Catalog catalog = new Catalog() {
+    private final MetadataView catalog = new MetadataView() {
         @Override
         public ClusterState state() {
             return state.get();

@@ -2,13 +2,14 @@ package io.cutline.cluster.data;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutline.cluster.write.Documents;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Mapping;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.IndexInfo;
+import io.cutline.metadata.IndexSettings;
+import io.cutline.metadata.MetadataView;
 import io.cutline.net.health.PeerHealth;
-import io.cutline.net.state.Catalog;
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.IndexInfo;
-import io.cutline.net.state.IndexSettings;
 import io.cutline.simulation.SimNode;
 import io.cutline.simulation.Simulation;
 import java.util.List;
@@ -22,7 +23,7 @@ class DescriptionTest {
     void aNodeThatMissedTheEndOfARestoreAsksBeforeItRefuses() {
         var whole = new IndexInfo("i", new UUID(0, 1), 0, true, new IndexSettings(1, 2, 1), Mapping.EMPTY, List.of());
         var unfinished = new Mapping(List.of(), Map.of(), "{\"cutline_restore\":\"unfinished\"}", 0, 0);
-        Catalog lagging = new Catalog() {
+        MetadataView lagging = new MetadataView() {
             @Override
             public ClusterState state() {
                 return ClusterState.EMPTY.withIndex(whole.withMapping(unfinished));
@@ -48,7 +49,7 @@ class DescriptionTest {
     void aNodeThatLagsDescribesAnIndexAsItIsAlsoThroughAnElection() {
         var old = new IndexInfo("i", new UUID(0, 1), 0, true, new IndexSettings(1, 2, 1), Mapping.EMPTY, List.of());
         IndexInfo changed = old.withSettings(new IndexSettings(1, 3, 1));
-        Catalog lagging = new Catalog() {
+        MetadataView lagging = new MetadataView() {
             private int syncs;
 
             @Override

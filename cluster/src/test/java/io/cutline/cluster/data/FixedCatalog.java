@@ -1,11 +1,11 @@
 package io.cutline.cluster.data;
 
-import io.cutline.net.state.Catalog;
-import io.cutline.net.state.ClusterState;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.MetadataView;
 import java.util.concurrent.CompletableFuture;
 
 /** A catalog that never changes. */
-record FixedCatalog(ClusterState state) implements Catalog {
+public record FixedCatalog(ClusterState state) implements MetadataView {
     @Override
     public CompletableFuture<ClusterState> sync() {
         return CompletableFuture.completedFuture(state);

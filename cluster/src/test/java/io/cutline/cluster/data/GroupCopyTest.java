@@ -13,8 +13,8 @@ import io.cutline.core.memory.MemoryUse;
 import io.cutline.core.memory.Turns;
 import io.cutline.core.rpc.ThreadScheduler;
 import io.cutline.core.wire.Codec;
-import io.cutline.net.state.GroupInfo;
-import io.cutline.net.state.OtherClocks;
+import io.cutline.metadata.GroupInfo;
+import io.cutline.metadata.OtherClocks;
 import io.cutline.raft.LeaderLog;
 import io.cutline.raft.NotAppended;
 import io.cutline.raft.RaftReplica;
@@ -255,15 +255,15 @@ class GroupCopyTest {
         checkpointAndRestart();
         apply(3000, Mapping.EMPTY, put("{}"));
         checkpointAndRestart();
-        Lineage lineage = machine.files().checkpoint().lineage().orElseThrow();
-        assertThat(lineage.lacks(new Lineage.Mark(1, 1000, 1))).isFalse();
-        assertThat(lineage.lacks(new Lineage.Mark(1, 1000, 3)))
+        LogLineage lineage = machine.files().checkpoint().lineage().orElseThrow();
+        assertThat(lineage.lacks(new LogLineage.Mark(1, 1000, 1))).isFalse();
+        assertThat(lineage.lacks(new LogLineage.Mark(1, 1000, 3)))
                 .as("a later entry of its term")
                 .isTrue();
-        assertThat(lineage.lacks(new Lineage.Mark(1, 900, 1)))
+        assertThat(lineage.lacks(new LogLineage.Mark(1, 900, 1)))
                 .as("the same term, led before an old disk came back")
                 .isTrue();
-        assertThat(lineage.lacks(new Lineage.Mark(2, 1000, 1)))
+        assertThat(lineage.lacks(new LogLineage.Mark(2, 1000, 1)))
                 .as("another term")
                 .isTrue();
     }

@@ -2,16 +2,17 @@ package io.cutline.cluster.data;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutline.cluster.write.Documents;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Mapping;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.GroupInfo;
+import io.cutline.metadata.IndexInfo;
+import io.cutline.metadata.IndexSettings;
+import io.cutline.metadata.MetadataView;
+import io.cutline.metadata.NodeInfo;
 import io.cutline.net.health.PeerHealth;
 import io.cutline.net.relay.Tree;
-import io.cutline.net.state.Catalog;
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.GroupInfo;
-import io.cutline.net.state.IndexInfo;
-import io.cutline.net.state.IndexSettings;
-import io.cutline.net.state.NodeInfo;
 import io.cutline.shard.Write;
 import io.cutline.shard.WriteResult;
 import io.cutline.simulation.SimNode;
@@ -59,7 +60,7 @@ class RelayedBulkTest {
     void start() {
         Map<String, NodeInfo> infos = new TreeMap<>();
         nodes.forEach(name -> infos.put(name, new NodeInfo(name, "", "", "", "", true, false)));
-        Catalog catalog = new FixedCatalog(new ClusterState(1, infos, Map.of("i", index)));
+        MetadataView catalog = new FixedCatalog(new ClusterState(1, infos, Map.of("i", index)));
         for (String name : nodes) {
             SimNode node = sim.start(name);
             documents.put(

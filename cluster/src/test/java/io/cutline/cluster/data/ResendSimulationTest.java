@@ -2,19 +2,20 @@ package io.cutline.cluster.data;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutline.cluster.write.Documents;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.memory.MemoryPool;
 import io.cutline.core.wire.Codec;
+import io.cutline.metadata.ClientPresence;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.GroupInfo;
+import io.cutline.metadata.IndexInfo;
+import io.cutline.metadata.IndexSettings;
+import io.cutline.metadata.LeaderTime;
+import io.cutline.metadata.NodeInfo;
 import io.cutline.net.health.PeerHealth;
 import io.cutline.net.relay.Tree;
-import io.cutline.net.state.Asker;
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.GroupInfo;
-import io.cutline.net.state.IndexInfo;
-import io.cutline.net.state.IndexSettings;
-import io.cutline.net.state.LeaderTime;
-import io.cutline.net.state.NodeInfo;
 import io.cutline.raft.LeaderLog;
 import io.cutline.raft.RaftReplica;
 import io.cutline.raft.recovery.Machine;
@@ -517,7 +518,8 @@ class ResendSimulationTest {
 
         void writeAndHangUp(Documents on, List<String> ids, Duration after) {
             long goneNanos = sim.nowNanos() + after.toNanos();
-            new Asker(() -> CompletableFuture.completedFuture(sim.nowNanos() < goneNanos)).run(() -> write(on, ids));
+            new ClientPresence(() -> CompletableFuture.completedFuture(sim.nowNanos() < goneNanos))
+                    .run(() -> write(on, ids));
         }
 
         private void writeInACrowd(int step) {

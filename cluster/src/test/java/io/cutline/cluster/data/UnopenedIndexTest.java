@@ -2,14 +2,15 @@ package io.cutline.cluster.data;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutline.cluster.write.Documents;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Mapping;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.GroupInfo;
+import io.cutline.metadata.IndexInfo;
+import io.cutline.metadata.IndexSettings;
 import io.cutline.net.health.PeerHealth;
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.GroupInfo;
-import io.cutline.net.state.IndexInfo;
-import io.cutline.net.state.IndexSettings;
 import io.cutline.simulation.SimNode;
 import io.cutline.simulation.Simulation;
 import java.util.List;

@@ -3,7 +3,7 @@ package io.cutline.cluster.discovery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.cluster.disk.Roster;
-import io.cutline.net.state.GroupInfo;
+import io.cutline.metadata.GroupInfo;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;

@@ -3,8 +3,8 @@ package io.cutline.cluster.discovery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.cluster.disk.Roster;
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.GroupInfo;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.GroupInfo;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

@@ -3,7 +3,7 @@ package io.cutline.cluster.disk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.cutline.net.state.GroupInfo;
+import io.cutline.metadata.GroupInfo;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -3,10 +3,10 @@ package io.cutline.cluster.history;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.core.data.Mapping;
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.GroupInfo;
-import io.cutline.net.state.IndexInfo;
-import io.cutline.net.state.IndexSettings;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.GroupInfo;
+import io.cutline.metadata.IndexInfo;
+import io.cutline.metadata.IndexSettings;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;

@@ -2,8 +2,8 @@ package io.cutline.cluster.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cutline.net.state.Ancestry;
-import io.cutline.net.state.ClusterState;
+import io.cutline.metadata.Ancestry;
+import io.cutline.metadata.ClusterState;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.IdentityHashMap;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.cluster.history.HistoryWorld.Disk;
 import io.cutline.cluster.history.HistoryWorld.Node;
-import io.cutline.net.state.IndexInfo;
+import io.cutline.metadata.IndexInfo;
 import io.cutline.simulation.Seeds;
 import java.time.Instant;
 import java.util.ArrayList;

@@ -3,12 +3,12 @@ package io.cutline.cluster.meta;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.cluster.NodeConfig;
+import io.cutline.metadata.GroupInfo;
+import io.cutline.metadata.NodeInfo;
 import io.cutline.net.health.Detours;
 import io.cutline.net.health.PeerHealth;
 import io.cutline.net.relay.Grid;
 import io.cutline.net.relay.Tree;
-import io.cutline.net.state.GroupInfo;
-import io.cutline.net.state.NodeInfo;
 import io.cutline.simulation.ModelLog;
 import io.cutline.simulation.SimNode;
 import io.cutline.simulation.Simulation;

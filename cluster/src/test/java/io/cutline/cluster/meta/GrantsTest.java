@@ -3,11 +3,11 @@ package io.cutline.cluster.meta;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.cluster.NodeConfig;
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.Deletion;
-import io.cutline.net.state.Holder;
-import io.cutline.net.state.NodeInfo;
-import io.cutline.net.state.OtherClocks;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.Deletion;
+import io.cutline.metadata.Holder;
+import io.cutline.metadata.NodeInfo;
+import io.cutline.metadata.OtherClocks;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

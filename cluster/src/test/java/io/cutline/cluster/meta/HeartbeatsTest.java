@@ -2,9 +2,9 @@ package io.cutline.cluster.meta;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.GroupInfo;
-import io.cutline.net.state.NodeInfo;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.GroupInfo;
+import io.cutline.metadata.NodeInfo;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

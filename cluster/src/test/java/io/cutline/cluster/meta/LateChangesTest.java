@@ -5,16 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cutline.cluster.NodeConfig;
 import io.cutline.core.access.Rights;
 import io.cutline.core.data.Mapping;
-import io.cutline.net.state.Asker;
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.CutChange;
-import io.cutline.net.state.GroupChange;
-import io.cutline.net.state.GroupInfo;
-import io.cutline.net.state.IndexInfo;
-import io.cutline.net.state.IndexSettings;
-import io.cutline.net.state.NamedCut;
-import io.cutline.net.state.NodeInfo;
-import io.cutline.net.state.OtherClocks;
+import io.cutline.metadata.ClientPresence;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.CutChange;
+import io.cutline.metadata.GroupChange;
+import io.cutline.metadata.GroupInfo;
+import io.cutline.metadata.IndexInfo;
+import io.cutline.metadata.IndexSettings;
+import io.cutline.metadata.NamedCut;
+import io.cutline.metadata.NodeInfo;
+import io.cutline.metadata.OtherClocks;
 import io.cutline.simulation.SimNode;
 import io.cutline.simulation.Simulation;
 import java.io.IOException;
@@ -340,7 +340,7 @@ class LateChangesTest {
     @Test
     void aChangeIsNotSentOnceItsClientHasGone() {
         AtomicBoolean isPresent = new AtomicBoolean(true);
-        Asker asker = new Asker(() -> CompletableFuture.completedFuture(isPresent.get()));
+        ClientPresence asker = new ClientPresence(() -> CompletableFuture.completedFuture(isPresent.get()));
         assertThat(asker.call(() -> submit("n2", new Command.Drain("n1", true))))
                 .isCompleted();
         sim.network().slowDown("n2", Duration.ofSeconds(8));

@@ -6,15 +6,15 @@ import io.cutline.cluster.NodeConfig;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.access.Rights;
 import io.cutline.core.data.Mapping;
-import io.cutline.net.state.Catalog;
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.GroupChange;
-import io.cutline.net.state.GroupInfo;
-import io.cutline.net.state.IndexInfo;
-import io.cutline.net.state.IndexSettings;
-import io.cutline.net.state.NodeInfo;
-import io.cutline.net.state.Role;
-import io.cutline.net.state.User;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.GroupChange;
+import io.cutline.metadata.GroupInfo;
+import io.cutline.metadata.IndexInfo;
+import io.cutline.metadata.IndexSettings;
+import io.cutline.metadata.MetadataView;
+import io.cutline.metadata.NodeInfo;
+import io.cutline.metadata.Role;
+import io.cutline.metadata.User;
 import io.cutline.simulation.SimNode;
 import io.cutline.simulation.Simulation;
 import java.time.Duration;
@@ -182,8 +182,8 @@ class LoginsTest {
         }
     }
 
-    private Catalog catalogOf(String node) {
-        return new Catalog() {
+    private MetadataView catalogOf(String node) {
+        return new MetadataView() {
             @Override
             public ClusterState state() {
                 return states.get(node);

@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutline.cluster.placement.InitialPlacement;
 import io.cutline.core.data.Mapping;
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.IndexInfo;
-import io.cutline.net.state.IndexSettings;
-import io.cutline.net.state.NodeInfo;
-import io.cutline.net.state.NodeTraits;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.IndexInfo;
+import io.cutline.metadata.IndexSettings;
+import io.cutline.metadata.NodeInfo;
+import io.cutline.metadata.NodeTraits;
 import io.cutline.raft.GroupRoom;
 import java.util.Map;
 import java.util.SplittableRandom;

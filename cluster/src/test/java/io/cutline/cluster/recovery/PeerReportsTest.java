@@ -2,7 +2,7 @@ package io.cutline.cluster.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cutline.net.state.GroupInfo;
+import io.cutline.metadata.GroupInfo;
 import io.cutline.raft.CommitMark;
 import io.cutline.raft.RaftReplica;
 import java.util.List;

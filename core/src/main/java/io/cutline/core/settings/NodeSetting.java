@@ -8,7 +8,7 @@ import java.util.function.ToLongFunction;
 
 /**
  * Every setting of a node. Each is given as a system property: {@code -Dcutline.query_memory=2gb}. The table in
- * docs/operations.md is checked against this list.
+ * docs/operating/operations.md is checked against this list.
  */
 @SuppressWarnings("ImmutableEnumChecker") // Kinds and defaults have no state.
 public enum NodeSetting {

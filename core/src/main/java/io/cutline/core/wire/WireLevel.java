@@ -6,7 +6,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * What a node may send and store. A build can write every level from {@link #OLDEST} to {@link #NEWEST}, and keeps to the one that is
- * <em>in force</em>, which every member of its cluster can read. That never falls. Thread-safe. See docs/encoding.md.
+ * <em>in force</em>, which every member of its cluster can read. That never falls. Thread-safe. See docs/internals/encoding.md.
  */
 public final class WireLevel {
     /** That of a node which names none. It rises only with the transport's version, and so with a full stop. */

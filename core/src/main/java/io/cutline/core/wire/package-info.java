@@ -6,7 +6,7 @@
  * io.cutline.core.wire.Tag}. A record's original fields are known by position, and those that it gains later by the tag
  * in {@link io.cutline.core.wire.Added}.
  *
- * <p>{@code docs/schema.txt} lists every encoded type, and a test fails when the code departs from it.
- * {@code docs/encoding.md} says how to make each kind of change.
+ * <p>{@code docs/internals/schema.txt} lists every encoded type, and a test fails when the code departs from it.
+ * {@code docs/internals/encoding.md} says how to make each kind of change.
  */
 package io.cutline.core.wire;

@@ -24,13 +24,13 @@ class NodeSettingsTest {
                 .map(setting -> "| `%s` | %s | %s | %s |"
                         .formatted(setting.key(), setting.type(), setting.defaultInWords(), setting.meaning()))
                 .toList();
-        List<String> written = Files.readAllLines(Path.of("../docs/operations.md")).stream()
+        List<String> written = Files.readAllLines(Path.of("../docs/operating/operations.md")).stream()
                 .dropWhile(line -> !line.startsWith("| setting | type |"))
                 .skip(2)
                 .takeWhile(line -> line.startsWith("|"))
                 .toList();
         assertThat(written)
-                .withFailMessage("the table in docs/operations.md should be:%n%s", String.join("\n", rows))
+                .withFailMessage("the table in docs/operating/operations.md should be:%n%s", String.join("\n", rows))
                 .isEqualTo(rows);
     }
 

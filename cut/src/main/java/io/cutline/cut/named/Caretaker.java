@@ -1,9 +1,9 @@
 package io.cutline.cut.named;
 
 import io.cutline.core.ErrorCode;
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.CutChange;
-import io.cutline.net.state.NamedCut;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.CutChange;
+import io.cutline.metadata.NamedCut;
 import io.cutline.shard.Pins;
 import io.cutline.shard.Write.Pinning.Step;
 import java.time.Duration;

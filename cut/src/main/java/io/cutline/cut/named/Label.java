@@ -1,8 +1,8 @@
 package io.cutline.cut.named;
 
 import io.cutline.core.wire.Codec;
-import io.cutline.net.state.History;
-import io.cutline.net.state.NamedCut;
+import io.cutline.metadata.History;
+import io.cutline.metadata.NamedCut;
 import java.util.Base64;
 
 /**

@@ -5,11 +5,11 @@ import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.cut.Cuts;
-import io.cutline.net.state.Asker;
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.CutChange;
-import io.cutline.net.state.IndexInfo;
-import io.cutline.net.state.NamedCut;
+import io.cutline.metadata.ClientPresence;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.CutChange;
+import io.cutline.metadata.IndexInfo;
+import io.cutline.metadata.NamedCut;
 import io.cutline.shard.Pins;
 import java.security.SecureRandom;
 import java.time.InstantSource;
@@ -69,7 +69,7 @@ public final class NamedCuts {
      * @param permit throws if the caller may not
      */
     public CompletableFuture<Void> delete(String name, Consumer<NamedCut> permit) {
-        Asker asker = Asker.current();
+        ClientPresence asker = ClientPresence.current();
         return newestState().thenCompose(state -> {
             NamedCut cut = NamedCut.called(name, state).orElseThrow(() -> NamedCut.notFound(name));
             permit.accept(cut);

@@ -2,8 +2,8 @@ package io.cutline.cut.named;
 
 import io.cutline.cut.Cut;
 import io.cutline.cut.CutLease;
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.NamedCut;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.NamedCut;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.LinkedHashMap;

@@ -1,10 +1,10 @@
 package io.cutline.cut.named;
 
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.CutChange;
-import io.cutline.net.state.FormerNames;
-import io.cutline.net.state.GroupInfo;
-import io.cutline.net.state.IndexInfo;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.CutChange;
+import io.cutline.metadata.FormerNames;
+import io.cutline.metadata.GroupInfo;
+import io.cutline.metadata.IndexInfo;
 import io.cutline.shard.ShardPins;
 import io.cutline.shard.Write;
 import java.util.List;

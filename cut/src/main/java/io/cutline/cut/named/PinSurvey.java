@@ -1,8 +1,8 @@
 package io.cutline.cut.named;
 
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.IndexInfo;
-import io.cutline.net.state.NamedCut;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.IndexInfo;
+import io.cutline.metadata.NamedCut;
 import io.cutline.shard.Pins;
 import io.cutline.shard.ShardPins;
 import java.time.Duration;

@@ -1,9 +1,9 @@
 package io.cutline.cut.named;
 
 import io.cutline.core.rpc.Scheduler;
-import io.cutline.net.state.CutChange;
-import io.cutline.net.state.IndexInfo;
-import io.cutline.net.state.NamedCut;
+import io.cutline.metadata.CutChange;
+import io.cutline.metadata.IndexInfo;
+import io.cutline.metadata.NamedCut;
 import io.cutline.shard.Write;
 import java.time.Duration;
 import java.util.Collection;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cutline.cluster.meta.Command;
 import io.cutline.core.CutlineException;
 import io.cutline.cut.Cut;
-import io.cutline.net.state.NamedCut;
+import io.cutline.metadata.NamedCut;
 import io.cutline.shard.Pins;
 import io.cutline.simulation.Seeds;
 import java.time.Duration;

@@ -2,7 +2,7 @@ package io.cutline.exec.admission;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import io.cutline.net.state.NodeInfo;
+import io.cutline.metadata.NodeInfo;
 import java.time.Duration;
 import java.util.Map;
 import java.util.OptionalLong;

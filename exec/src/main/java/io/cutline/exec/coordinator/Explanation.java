@@ -6,7 +6,7 @@ import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.ExprPrinter;
 import io.cutline.exec.Engine;
 import io.cutline.exec.task.Traffic;
-import io.cutline.net.state.IndexSettings;
+import io.cutline.metadata.IndexSettings;
 import io.cutline.plan.algebra.Lists;
 import io.cutline.plan.physical.KeyFilter;
 import io.cutline.plan.physical.KeySet;

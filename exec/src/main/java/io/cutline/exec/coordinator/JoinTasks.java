@@ -11,8 +11,9 @@ import io.cutline.exec.operator.Branch;
 import io.cutline.exec.operator.Context;
 import io.cutline.exec.task.Packed;
 import io.cutline.exec.task.Traffic;
-import io.cutline.net.state.GroupInfo;
-import io.cutline.net.state.IndexInfo;
+import io.cutline.metadata.GroupInfo;
+import io.cutline.metadata.IndexInfo;
+import io.cutline.metadata.NodeHash;
 import io.cutline.plan.physical.Estimate;
 import io.cutline.plan.physical.PartitionedJoin;
 import io.cutline.plan.physical.PhysicalPlan;
@@ -300,7 +301,8 @@ final class JoinTasks {
             // Where a range lies on several nodes, coordinators choose different ones, or the same few would run every
             // task.
             int home = byInput || holders.size() > 2 * count
-                    ? range.from() + index.shardOf(coordinator.self()) % (range.to() - range.from())
+                    ? range.from()
+                            + NodeHash.of(coordinator.self(), index.settings().shards()) % (range.to() - range.from())
                     : (range.from() + range.to()) / 2;
             String node = index.groupOf(home).readers().stream()
                     .filter(free::contains)

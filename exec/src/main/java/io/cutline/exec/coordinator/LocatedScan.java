@@ -4,7 +4,7 @@ import io.cutline.core.data.Vector;
 import io.cutline.exec.exchange.RemoteWork;
 import io.cutline.exec.operator.Context;
 import io.cutline.exec.operator.Sink;
-import io.cutline.net.state.IndexInfo;
+import io.cutline.metadata.IndexInfo;
 import io.cutline.plan.algebra.Lists;
 import io.cutline.plan.physical.KeyFilter;
 import io.cutline.plan.physical.KeySet;

@@ -8,7 +8,8 @@ import io.cutline.core.rpc.Transport;
 import io.cutline.core.wire.Codec;
 import io.cutline.exec.exchange.RemoteWork;
 import io.cutline.exec.task.Packed;
-import io.cutline.net.state.IndexInfo;
+import io.cutline.metadata.IndexInfo;
+import io.cutline.metadata.NodeHash;
 import io.cutline.plan.algebra.Lists;
 import io.cutline.shard.join.JoinIndices;
 import io.cutline.shard.join.Origin;
@@ -112,7 +113,9 @@ final class Locator {
         if (unknown.getIfPresent(question.origin) != null) {
             return CompletableFuture.completedFuture(Optional.empty());
         }
-        List<String> nodes = joined.groupOf(joined.shardOf(transport.self())).readers();
+        List<String> nodes = joined.groupOf(
+                        NodeHash.of(transport.self(), joined.settings().shards()))
+                .readers();
         return ask(
                         question.origin,
                         without(transport.self(), nodes),

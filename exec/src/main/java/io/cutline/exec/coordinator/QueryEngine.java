@@ -18,10 +18,10 @@ import io.cutline.exec.exchange.ExchangeManager;
 import io.cutline.exec.exchange.Relay;
 import io.cutline.exec.spill.SpillFolder;
 import io.cutline.exec.task.Worker;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.MetadataView;
+import io.cutline.metadata.Timings;
 import io.cutline.net.health.PeerHealth;
-import io.cutline.net.state.Catalog;
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.Timings;
 import io.cutline.plan.physical.Binding;
 import io.cutline.plan.physical.PhysicalPlan;
 import io.cutline.plan.physical.PhysicalPlanner;
@@ -43,7 +43,7 @@ public final class QueryEngine implements Engine, AutoCloseable {
     public record Host(
             PeerHealth health,
             Scheduler scheduler,
-            Catalog catalog,
+            MetadataView catalog,
             LocalShards shards,
             ShardStore store,
             Path spillFolder) {
@@ -109,10 +109,13 @@ public final class QueryEngine implements Engine, AutoCloseable {
         Relay relay = new Relay(
                 coordinator.exchanges(), worker::start, cpu.executor(Priority.NORMAL), accounts, settings.pageBytes());
         relay.serve();
-        Spellers spellers = new Spellers(host.transport(), host.catalog(), questions);
+        KeyLookupService spellers = new KeyLookupService(host.transport(), host.catalog(), questions);
         spellers.serve(host.shards(), host.store().numberings(), cpu);
         host.store().joinIndices().learnFrom(spellers);
-        new Twins(host.transport(), host.catalog(), host.store().joinIndices().readiness())
+        new ReplicaWarmer(
+                        host.transport(),
+                        host.catalog(),
+                        host.store().joinIndices().readiness())
                 .serve(host.scheduler(), cpu.executor(Priority.NORMAL));
         host.transport()
                 .serve(

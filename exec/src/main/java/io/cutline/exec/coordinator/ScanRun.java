@@ -15,7 +15,7 @@ import io.cutline.exec.operator.JoinTable;
 import io.cutline.exec.operator.Sink;
 import io.cutline.exec.operator.SpilledTable;
 import io.cutline.exec.task.Fragment;
-import io.cutline.net.state.IndexInfo;
+import io.cutline.metadata.IndexInfo;
 import io.cutline.plan.algebra.Lists;
 import io.cutline.plan.physical.KeyFilter;
 import io.cutline.plan.physical.KeySet;

@@ -19,8 +19,9 @@ import io.cutline.exec.task.Fragment;
 import io.cutline.exec.task.Packed;
 import io.cutline.exec.task.Sample;
 import io.cutline.exec.task.Traffic;
-import io.cutline.net.state.GroupInfo;
-import io.cutline.net.state.IndexInfo;
+import io.cutline.metadata.GroupInfo;
+import io.cutline.metadata.IndexInfo;
+import io.cutline.metadata.NodeHash;
 import io.cutline.plan.logical.Plan;
 import io.cutline.plan.logical.PlanSize;
 import io.cutline.plan.physical.Binding;
@@ -252,7 +253,7 @@ final class Scans implements PhysicalPlanner.Counts {
         IndexInfo index = query.indices().get(name);
         int shards = index.settings().shards();
         int count = (int) Math.ceil(share * shards);
-        int from = Math.min(index.shardOf(coordinator.self()), shards - count);
+        int from = Math.min(NodeHash.of(coordinator.self(), index.settings().shards()), shards - count);
         return index.groups().size() >= FEW_SHARDS_PART && FEW_SHARDS_PART * count <= shards
                 ? Optional.of(new Pipeline.Shards(from, from + count))
                 : Optional.empty();
@@ -322,7 +323,10 @@ final class Scans implements PhysicalPlanner.Counts {
 
         SampledShard(IndexInfo index) {
             this.index = index;
-            cursor = cursors(index, IntStream.of(index.shardOf(coordinator.self())));
+            cursor = cursors(
+                    index,
+                    IntStream.of(
+                            NodeHash.of(coordinator.self(), index.settings().shards())));
         }
 
         @Override

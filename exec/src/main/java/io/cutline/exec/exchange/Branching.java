@@ -1,7 +1,7 @@
 package io.cutline.exec.exchange;
 
 import io.cutline.core.settings.NodeSetting;
-import io.cutline.net.state.Timings;
+import io.cutline.metadata.Timings;
 
 /**
  * When scans go through relays.

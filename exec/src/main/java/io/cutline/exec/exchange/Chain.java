@@ -1,6 +1,6 @@
 package io.cutline.exec.exchange;
 
-import io.cutline.net.state.GroupInfo;
+import io.cutline.metadata.GroupInfo;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;

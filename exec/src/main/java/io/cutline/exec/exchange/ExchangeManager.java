@@ -11,9 +11,9 @@ import io.cutline.core.rpc.Transport;
 import io.cutline.exec.task.Packed;
 import io.cutline.exec.task.ScanReply;
 import io.cutline.exec.task.ScanRequest;
+import io.cutline.metadata.IndexInfo;
+import io.cutline.metadata.MetadataView;
 import io.cutline.net.health.PeerHealth;
-import io.cutline.net.state.Catalog;
-import io.cutline.net.state.IndexInfo;
 import io.cutline.plan.algebra.Lists;
 import io.cutline.plan.physical.ShardCursor;
 import io.cutline.plan.physical.Step;
@@ -32,7 +32,7 @@ public final class ExchangeManager {
 
     final Transport transport;
     final Scheduler scheduler;
-    final Catalog catalog;
+    final MetadataView catalog;
     final PeerHealth health;
 
     final RetryBudget budget;
@@ -49,7 +49,7 @@ public final class ExchangeManager {
     public ExchangeManager(
             PeerHealth health,
             Scheduler scheduler,
-            Catalog catalog,
+            MetadataView catalog,
             Branching branching,
             BiConsumer<String, QueueDelay> queueDelays) {
         this.queueDelays = queueDelays;

@@ -1,7 +1,7 @@
 package io.cutline.exec.exchange;
 
 import io.cutline.exec.task.ScanReply;
-import io.cutline.net.state.Timings;
+import io.cutline.metadata.Timings;
 import java.time.Duration;
 
 /** How long requests take for fragments of one shape. Thread-safe. */

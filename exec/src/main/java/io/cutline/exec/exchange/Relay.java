@@ -10,7 +10,7 @@ import io.cutline.exec.task.FragmentCache;
 import io.cutline.exec.task.Packed;
 import io.cutline.exec.task.ScanReply;
 import io.cutline.exec.task.ScanRequest;
-import io.cutline.net.state.IndexInfo;
+import io.cutline.metadata.IndexInfo;
 import io.cutline.plan.physical.Step;
 import java.time.Duration;
 import java.util.List;

@@ -2,11 +2,11 @@ package io.cutline.exec.exchange;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.NodeHash;
+import io.cutline.metadata.NodeInfo;
+import io.cutline.metadata.Timings;
 import io.cutline.net.relay.Tree;
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.IndexInfo;
-import io.cutline.net.state.NodeInfo;
-import io.cutline.net.state.Timings;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -52,7 +52,7 @@ final class RelayChoice {
                 .toList();
         return coordinators.size() <= FEW_COORDINATORS && coordinators.contains(self)
                 ? (coordinators.indexOf(self) + 0.5) / coordinators.size()
-                : IndexInfo.shardOf(self, PLACES) / (double) PLACES;
+                : NodeHash.of(self, PLACES) / (double) PLACES;
     }
 
     boolean isFor(ClusterState state) {
@@ -77,7 +77,7 @@ final class RelayChoice {
         List<String> all = groups.stream()
                 .flatMap(group -> group.nodes().stream())
                 .distinct()
-                .sorted(Comparator.comparingInt(node -> IndexInfo.shardOf(node, Integer.MAX_VALUE)))
+                .sorted(Comparator.comparingInt(node -> NodeHash.of(node, Integer.MAX_VALUE)))
                 .toList();
         List<String> free = all.stream().filter(node -> !excused.contains(node)).toList();
         List<String> among = free.size() < 2 ? all : free;

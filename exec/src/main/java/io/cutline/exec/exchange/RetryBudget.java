@@ -1,6 +1,6 @@
 package io.cutline.exec.exchange;
 
-import io.cutline.net.state.Timings;
+import io.cutline.metadata.Timings;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;

@@ -2,12 +2,12 @@ package io.cutline.exec.exchange;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.GroupInfo;
+import io.cutline.metadata.IndexInfo;
+import io.cutline.metadata.MetadataView;
+import io.cutline.metadata.Timings;
 import io.cutline.net.relay.Tree;
-import io.cutline.net.state.Catalog;
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.GroupInfo;
-import io.cutline.net.state.IndexInfo;
-import io.cutline.net.state.Timings;
 import io.cutline.plan.physical.ShardCursor;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -27,13 +27,13 @@ final class Splits {
 
     private final Branching branching;
     private final String self;
-    private final Catalog catalog;
+    private final MetadataView catalog;
     private final Cache<UUID, Chain> chains =
             CacheBuilder.newBuilder().maximumSize(CHAINS_KEPT).build();
 
     private volatile Optional<RelayChoice> relays = Optional.empty();
 
-    Splits(Branching branching, String self, Catalog catalog) {
+    Splits(Branching branching, String self, MetadataView catalog) {
         this.catalog = catalog;
         this.branching = branching;
         this.self = self;

@@ -10,7 +10,7 @@ import io.cutline.cut.Cut;
 import io.cutline.exec.operator.ConciseTable;
 import io.cutline.exec.operator.InMemoryTable;
 import io.cutline.exec.operator.JoinTable;
-import io.cutline.net.state.IndexInfo;
+import io.cutline.metadata.IndexInfo;
 import io.cutline.plan.physical.KeyFilter;
 import io.cutline.plan.physical.LateKey;
 import io.cutline.plan.physical.Step;

@@ -5,7 +5,7 @@ import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
 import io.cutline.core.expr.SortKey;
 import io.cutline.core.memory.MemoryAccount;
-import io.cutline.net.state.IndexInfo;
+import io.cutline.metadata.IndexInfo;
 import io.cutline.shard.ScanSpec;
 import io.cutline.shard.Scanner;
 import io.cutline.shard.ShardReader;

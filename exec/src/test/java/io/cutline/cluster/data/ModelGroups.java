@@ -6,11 +6,11 @@ import io.cutline.cluster.meta.Command;
 import io.cutline.cluster.meta.MetadataClient;
 import io.cutline.core.wire.Codec;
 import io.cutline.exec.scale.SmallMachine;
+import io.cutline.metadata.GroupChange;
+import io.cutline.metadata.GroupInfo;
+import io.cutline.metadata.MetadataView;
+import io.cutline.metadata.Timings;
 import io.cutline.net.health.Detours;
-import io.cutline.net.state.Catalog;
-import io.cutline.net.state.GroupChange;
-import io.cutline.net.state.GroupInfo;
-import io.cutline.net.state.Timings;
 import io.cutline.raft.RaftHost;
 import io.cutline.raft.RaftReplica;
 import io.cutline.raft.recovery.Machine;
@@ -116,7 +116,7 @@ public final class ModelGroups implements Timelines {
         }
         return catalog.holdsWriteLease()
                 ? copies.get(request.group()).write(request.term(), (Operation.Apply) request.operation())
-                : CompletableFuture.completedFuture(new Reply.Fenced(Catalog.describeLapse(node.self())));
+                : CompletableFuture.completedFuture(new Reply.Fenced(MetadataView.describeLapse(node.self())));
     }
 
     @Override
@@ -137,7 +137,7 @@ public final class ModelGroups implements Timelines {
         private final long openedNanos = node.nanoTime();
         private final Map<UUID, CompletableFuture<Applied>> outcomes = new HashMap<>();
         private final Map<Long, Batcher<Operation.Apply, Applied>> entriesByTerm = new HashMap<>();
-        private Lineage lineage = Lineage.unknownThrough(Machine.Position.NONE);
+        private LogLineage lineage = LogLineage.unknownThrough(Machine.Position.NONE);
         private CompletableFuture<?> saying =
                 CompletableFuture.failedFuture(new IllegalStateException("nothing was said"));
         private long seqNo = -1;

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.exec.admission.SimulatedLoad.Kind;
 import io.cutline.exec.admission.SimulatedLoad.Outcome;
-import io.cutline.net.state.NodeInfo;
+import io.cutline.metadata.NodeInfo;
 import io.cutline.simulation.Seeds;
 import java.util.List;
 import java.util.Map;

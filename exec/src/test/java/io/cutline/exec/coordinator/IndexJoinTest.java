@@ -153,7 +153,7 @@ class IndexJoinTest {
     @Test
     void keysGoAsTextIfNobodySpellsTheirNumbers() throws IOException {
         start(TestCluster.SETTINGS);
-        cluster.network.loseReplies((_, reply) -> reply instanceof Spellers.Spelled);
+        cluster.network.loseReplies((_, reply) -> reply instanceof KeyLookupService.Spelled);
         try (Execution execution = cluster.start("n3", count(join(Kind.INNER, ALL_ORDERS, WANTED_KEYS)))) {
             assertThat(TestCluster.rows(execution))
                     .containsExactly(List.of((long) joinedOrders(Kind.INNER).size()));
@@ -168,7 +168,7 @@ class IndexJoinTest {
         start(TestCluster.SETTINGS);
         AtomicBoolean died = new AtomicBoolean();
         cluster.network.watchRequests((node, request) -> {
-            if (request.getClass().getEnclosingClass() == Spellers.class && !died.getAndSet(true)) {
+            if (request.getClass().getEnclosingClass() == KeyLookupService.class && !died.getAndSet(true)) {
                 cluster.network.kill(node);
             }
         });
@@ -187,7 +187,7 @@ class IndexJoinTest {
         long pairs = joinedOrders(Kind.INNER).size();
         assertJoinsByNumbers(join, pairs);
 
-        cluster.network.loseReplies((_, reply) -> reply instanceof Spellers.Spelled);
+        cluster.network.loseReplies((_, reply) -> reply instanceof KeyLookupService.Spelled);
         cluster.write("suppliers", List.of(cluster.put("suppliers", "new", List.of("supplier-7.example", 1))));
         assertJoinsByNumbers(
                 join,

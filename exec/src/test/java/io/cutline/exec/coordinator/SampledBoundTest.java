@@ -6,7 +6,7 @@ import io.cutline.core.data.Type;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.SortKey;
 import io.cutline.exec.Execution;
-import io.cutline.net.state.IndexInfo;
+import io.cutline.metadata.IndexInfo;
 import io.cutline.plan.logical.Plan;
 import java.io.IOException;
 import java.nio.file.Files;

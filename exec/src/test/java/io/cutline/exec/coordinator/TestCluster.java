@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.reflect.Reflection;
 import io.cutline.cluster.data.LocalShards;
+import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.data.Batch;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.memory.MemoryPool;
@@ -15,13 +16,14 @@ import io.cutline.core.settings.NodeSettings;
 import io.cutline.cut.Cut;
 import io.cutline.exec.Engine;
 import io.cutline.exec.Execution;
+import io.cutline.joinindex.SlabJoinIndexProvider;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.GroupInfo;
+import io.cutline.metadata.IndexInfo;
+import io.cutline.metadata.IndexSettings;
+import io.cutline.metadata.MetadataView;
+import io.cutline.metadata.NodeInfo;
 import io.cutline.net.health.PeerHealth;
-import io.cutline.net.state.Catalog;
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.GroupInfo;
-import io.cutline.net.state.IndexInfo;
-import io.cutline.net.state.IndexSettings;
-import io.cutline.net.state.NodeInfo;
 import io.cutline.plan.logical.Plan;
 import io.cutline.shard.ProjectionMode;
 import io.cutline.shard.Shard;
@@ -117,7 +119,7 @@ public class TestCluster implements AutoCloseable {
             UnaryOperator<Numberings> numberings,
             List<String> names) {
         this.folder = folder;
-        Catalog catalog = new Catalog() {
+        MetadataView catalog = new MetadataView() {
             @Override
             public ClusterState state() {
                 return new ClusterState(1, members, indices);
@@ -129,8 +131,12 @@ public class TestCluster implements AutoCloseable {
             }
         };
         for (String name : names) {
-            LuceneShardStore store =
-                    new LuceneShardStore(projections, MemoryPool.of(NodeSettings.inForce()), System::nanoTime);
+            LuceneShardStore store = new LuceneShardStore(
+                    projections,
+                    SlabJoinIndexProvider::new,
+                    MemoryPool.of(NodeSettings.inForce()),
+                    new CpuScheduler(1),
+                    System::nanoTime);
             store.numberings().proposeThrough(this::renumber);
             LocalShards local = (index, _, shard) -> Optional.ofNullable(shards.get(new Place(name, index, shard)));
             MeterRegistry meters = new SimpleMeterRegistry();

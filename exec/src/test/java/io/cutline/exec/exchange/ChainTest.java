@@ -2,7 +2,7 @@ package io.cutline.exec.exchange;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cutline.net.state.GroupInfo;
+import io.cutline.metadata.GroupInfo;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutline.core.ErrorCode;
 import io.cutline.exec.task.ScanReply;
-import io.cutline.net.state.GroupInfo;
+import io.cutline.metadata.GroupInfo;
 import io.cutline.simulation.Seeds;
 import io.cutline.simulation.SimNode;
 import java.time.Duration;

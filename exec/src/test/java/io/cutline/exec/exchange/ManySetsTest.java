@@ -2,7 +2,7 @@ package io.cutline.exec.exchange;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cutline.net.state.GroupInfo;
+import io.cutline.metadata.GroupInfo;
 import io.cutline.plan.physical.Step;
 import io.cutline.simulation.Seeds;
 import java.time.Duration;

@@ -19,14 +19,14 @@ import io.cutline.exec.task.ScanReply;
 import io.cutline.exec.task.ScanRequest;
 import io.cutline.exec.task.Traffic;
 import io.cutline.exec.task.WorkerCalls;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.GroupInfo;
+import io.cutline.metadata.IndexInfo;
+import io.cutline.metadata.IndexSettings;
+import io.cutline.metadata.MetadataView;
+import io.cutline.metadata.NodeInfo;
+import io.cutline.metadata.NodeTraits;
 import io.cutline.net.health.PeerHealth;
-import io.cutline.net.state.Catalog;
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.GroupInfo;
-import io.cutline.net.state.IndexInfo;
-import io.cutline.net.state.IndexSettings;
-import io.cutline.net.state.NodeInfo;
-import io.cutline.net.state.NodeTraits;
 import io.cutline.plan.physical.ShardCursor;
 import io.cutline.plan.physical.Step;
 import io.cutline.simulation.SimNode;
@@ -63,7 +63,7 @@ final class SimulatedScans {
     record Result(List<Long> rows, Optional<CutlineException> failure, Duration took, long endNanos, Traffic traffic) {}
 
     final Simulation sim;
-    final Catalog catalog = new Catalog() {
+    final MetadataView catalog = new MetadataView() {
         @Override
         public ClusterState state() {
             return known;

@@ -3,7 +3,7 @@ package io.cutline.exec.scale;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.exec.exchange.Branching;
-import io.cutline.net.state.NodeInfo;
+import io.cutline.metadata.NodeInfo;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;

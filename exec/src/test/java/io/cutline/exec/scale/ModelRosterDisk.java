@@ -2,7 +2,7 @@ package io.cutline.exec.scale;
 
 import io.cutline.cluster.disk.Roster;
 import io.cutline.cluster.disk.RosterDisk;
-import io.cutline.net.state.ClusterState;
+import io.cutline.metadata.ClusterState;
 import java.util.Optional;
 
 /** What a machine remembers of its cluster from one process to the next. */

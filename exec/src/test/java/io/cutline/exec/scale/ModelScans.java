@@ -20,9 +20,9 @@ import io.cutline.exec.task.Packed;
 import io.cutline.exec.task.ScanReply;
 import io.cutline.exec.task.ScanRequest;
 import io.cutline.exec.task.WorkerCalls;
+import io.cutline.metadata.IndexInfo;
+import io.cutline.metadata.MetadataView;
 import io.cutline.net.health.PeerHealth;
-import io.cutline.net.state.Catalog;
-import io.cutline.net.state.IndexInfo;
 import io.cutline.plan.physical.ShardCursor;
 import io.cutline.simulation.SimNode;
 import java.util.ArrayList;
@@ -46,12 +46,12 @@ final class ModelScans {
 
     final Admission door;
     private final SmallMachine machine;
-    private final Catalog catalog;
+    private final MetadataView catalog;
     private final ModelGroups groups;
     private final ExchangeManager exchanges;
     private final Memory memory = Memory.ofNode(Long.MAX_VALUE);
 
-    ModelScans(SmallMachine machine, PeerHealth health, Catalog catalog, ModelGroups groups, Branching branching) {
+    ModelScans(SmallMachine machine, PeerHealth health, MetadataView catalog, ModelGroups groups, Branching branching) {
         this.machine = machine;
         this.catalog = catalog;
         this.groups = groups;

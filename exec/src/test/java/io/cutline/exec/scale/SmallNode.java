@@ -1,22 +1,22 @@
 package io.cutline.exec.scale;
 
 import io.cutline.cluster.NodeConfig;
-import io.cutline.cluster.data.Documents;
 import io.cutline.cluster.data.ModelGroups;
 import io.cutline.cluster.discovery.Discovery;
 import io.cutline.cluster.disk.Roster;
 import io.cutline.cluster.meta.MetadataClient;
 import io.cutline.cluster.meta.MetadataService;
 import io.cutline.cluster.meta.StateKeeper;
+import io.cutline.cluster.write.Documents;
 import io.cutline.cut.CutService;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.History;
+import io.cutline.metadata.MetadataView;
+import io.cutline.metadata.NodeInfo;
+import io.cutline.metadata.OtherClocks;
 import io.cutline.net.health.Detours;
 import io.cutline.net.health.PeerHealth;
 import io.cutline.net.health.SecondClock;
-import io.cutline.net.state.Catalog;
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.History;
-import io.cutline.net.state.NodeInfo;
-import io.cutline.net.state.OtherClocks;
 import io.cutline.net.transport.ClockReading;
 import io.cutline.raft.CallingRaft;
 import io.cutline.simulation.SimNode;
@@ -29,7 +29,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** One process, wired as a real node is. */
-final class SmallNode implements Catalog {
+final class SmallNode implements MetadataView {
     /** To decode a new state of the metadata, store it and act on it. */
     private static final long NANOS_PER_LISTED_NODE = 10_000;
 

@@ -3,8 +3,8 @@ package io.cutline.exec.scale;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.exec.exchange.Branching;
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.GroupInfo;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.GroupInfo;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;

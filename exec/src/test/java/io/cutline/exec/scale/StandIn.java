@@ -14,7 +14,7 @@ import org.apache.lucene.util.IOUtils;
 
 /**
  * Prints the figures of one simulated run. Each argument is a setting, such as {@code nodes=255}, or a phase and its seconds, such as {@code
- * healthy:20}. The rates may change between phases. See docs/benchmark.md.
+ * healthy:20}. The rates may change between phases. See docs/internals/benchmark.md.
  */
 final class StandIn {
     private StandIn() {}

@@ -15,6 +15,7 @@ import io.cutline.core.expr.value.Values;
 import io.cutline.core.memory.Memory;
 import io.cutline.core.memory.MemoryPool;
 import io.cutline.core.wire.Codec;
+import io.cutline.joinindex.SlabJoinIndexProvider;
 import io.cutline.plan.physical.ShardCursor;
 import io.cutline.shard.BloomFilter;
 import io.cutline.shard.ProjectionMode;
@@ -62,8 +63,12 @@ class PagingTest {
     @ValueSource(booleans = {false, true})
     void everyRowComesOnceAndWhatFitsInAPageComesFromTheProjection(boolean byFilter) throws IOException {
         for (int round = 0; round < 12; round++) {
-            try (var store =
-                            new LuceneShardStore(ProjectionMode.ON, MemoryPool.withLimits(Map.of()), System::nanoTime);
+            try (var store = new LuceneShardStore(
+                            ProjectionMode.ON,
+                            SlabJoinIndexProvider::new,
+                            MemoryPool.withLimits(Map.of()),
+                            new CpuScheduler(1),
+                            System::nanoTime);
                     Memory memory = Memory.ofNode(1L << 30)) {
                 List<Shard> shards = new ArrayList<>();
                 List<ShardCursor> cursors = new ArrayList<>();

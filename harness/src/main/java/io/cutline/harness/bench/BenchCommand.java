@@ -44,7 +44,7 @@ import picocli.CommandLine.Spec;
             BankCommand.class,
             CompareCommand.class
         },
-        description = "Runs the Harborline workload and checks its answers. See docs/benchmark.md.")
+        description = "Runs the Harborline workload and checks its answers. See docs/internals/benchmark.md.")
 public final class BenchCommand implements Callable<Integer> {
     private static final int NO_RATE_PASSED = 3;
     private static final Duration GREEN_PATIENCE = Duration.ofMinutes(5);

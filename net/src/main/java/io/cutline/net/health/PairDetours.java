@@ -2,8 +2,8 @@ package io.cutline.net.health;
 
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Transport;
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.GroupInfo;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.GroupInfo;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;

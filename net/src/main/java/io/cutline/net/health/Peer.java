@@ -3,7 +3,7 @@ package io.cutline.net.health;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
-import io.cutline.net.state.Timings;
+import io.cutline.metadata.Timings;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;

@@ -1,6 +1,6 @@
 package io.cutline.net.health;
 
-import io.cutline.net.state.Timings;
+import io.cutline.metadata.Timings;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;

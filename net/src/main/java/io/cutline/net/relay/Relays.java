@@ -6,9 +6,9 @@ import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
 import io.cutline.core.wire.Tag;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.MetadataView;
 import io.cutline.net.health.PeerHealth;
-import io.cutline.net.state.Catalog;
-import io.cutline.net.state.ClusterState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -62,7 +62,7 @@ public final class Relays {
     private final Transport transport;
     private final Scheduler scheduler;
     private final PeerHealth health;
-    private final Catalog catalog;
+    private final MetadataView catalog;
     private final Tree tree;
     private final Map<String, Rpc<?, ?>> rpcs = new HashMap<>();
     private final StreamingCall<Load, Receipt> carriage;
@@ -77,7 +77,7 @@ public final class Relays {
             Transport transport,
             Scheduler scheduler,
             PeerHealth health,
-            Catalog catalog,
+            MetadataView catalog,
             Tree tree,
             List<Rpc<?, ?>> carried) {
         this.health = health;

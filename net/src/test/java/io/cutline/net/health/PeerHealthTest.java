@@ -2,8 +2,8 @@ package io.cutline.net.health;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.NodeInfo;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.NodeInfo;
 import io.cutline.simulation.SimNode;
 import io.cutline.simulation.Simulation;
 import java.time.Duration;

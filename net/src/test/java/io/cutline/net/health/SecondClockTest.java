@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Transport;
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.NodeInfo;
-import io.cutline.net.state.OtherClocks;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.NodeInfo;
+import io.cutline.metadata.OtherClocks;
 import io.cutline.net.transport.ClockReading;
 import io.cutline.simulation.SimNode;
 import io.cutline.simulation.Simulation;

@@ -30,7 +30,7 @@ final class TopNPushdownCosts {
     private double wholeCost;
 
     /** @param lineage of the first sort key in {@code input} */
-    TopNPushdownCosts(Plan input, Lineage lineage, long wanted, Estimates estimates) {
+    TopNPushdownCosts(Plan input, ColumnLineage lineage, long wanted, Estimates estimates) {
         this.wanted = wanted;
         Estimate sorted = estimates.of(lineage.scan(), List.of());
         receivers = new KeySet.Receivers(
@@ -39,12 +39,12 @@ final class TopNPushdownCosts {
 
         sortedRows = Math.max(1, sorted.rows());
         surviving = Math.min(1, estimates.of(input, List.of()).rows() / sortedRows);
-        for (Lineage.Partner partner : lineage.partners()) {
+        for (ColumnLineage.Partner partner : lineage.partners()) {
             double rows =
                     Math.min(sortedRows, estimates.of(partner.plan(), List.of()).rows());
             int earlier = keys.size();
             partner.required()
-                    .forEach((output, column) -> Lineage.of(partner.plan(), column)
+                    .forEach((output, column) -> ColumnLineage.of(partner.plan(), column)
                             .ifPresent(source -> {
                                 Estimate size = estimates.of(source.scan(), List.of());
                                 double possible = Math.min(size.documents(), sorted.documents());

@@ -43,7 +43,7 @@ final class TopNPushdownPlanner {
     }
 
     /** A scan cannot stop early on text or on two values, so it must be one that would be read whole anyway. */
-    private Optional<Lineage> ofFirstKey(Plan input, Step.Sort step) {
+    private Optional<ColumnLineage> ofFirstKey(Plan input, Step.Sort step) {
         int first = step.keys().getFirst().column();
         boolean stopsEarly =
                 step.types().get(first) != Type.TEXT && step.types().get(first) != Type.BOOLEAN;
@@ -54,22 +54,23 @@ final class TopNPushdownPlanner {
     }
 
     /** Without an order any rows will do, and those of the largest side are the likeliest to find partners. */
-    private Optional<Lineage> ofLargestScan(Plan input) {
+    private Optional<ColumnLineage> ofLargestScan(Plan input) {
         return IntStream.range(0, input.types().size())
                 .mapToObj(column -> throughJoins(input, column))
                 .flatMap(Optional::stream)
                 .max(Comparator.comparingDouble(lineage -> rows(lineage.scan())));
     }
 
-    private static Optional<Lineage> throughJoins(Plan input, int column) {
-        return Lineage.of(input, column).filter(lineage -> !lineage.partners().isEmpty());
+    private static Optional<ColumnLineage> throughJoins(Plan input, int column) {
+        return ColumnLineage.of(input, column)
+                .filter(lineage -> !lineage.partners().isEmpty());
     }
 
     private double rows(Plan plan) {
         return estimates.of(plan, List.of()).rows();
     }
 
-    private Pipeline plan(Lineage lineage, TopNPushdownCosts costs, Step.Sort step, Pipeline whole) {
+    private Pipeline plan(ColumnLineage lineage, TopNPushdownCosts costs, Step.Sort step, Pipeline whole) {
         List<TopNPushdown.Try> tries =
                 (alwaysBloom || Chance.SIFTING.isForced()) && !costs.keys().isEmpty()
                         ? List.of(costs.bloomFiltered())

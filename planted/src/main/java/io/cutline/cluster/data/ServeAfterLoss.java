@@ -1,7 +1,7 @@
 package io.cutline.cluster.data;
 
-import io.cutline.net.state.GroupInfo;
-import io.cutline.net.state.IndexInfo;
+import io.cutline.metadata.GroupInfo;
+import io.cutline.metadata.IndexInfo;
 import io.cutline.planted.StandIn;
 
 /** A group serves documents though it has lost writes. Without this, it would refuse them, and hide what a bug has done. */
@@ -9,7 +9,8 @@ public final class ServeAfterLoss {
     private ServeAfterLoss() {}
 
     @StandIn(in = Clearance.class)
-    static boolean isMetBy(LedgerChecks.Floor floor, IndexInfo index, GroupInfo group, long[] seqNos, Lineage lineage) {
+    static boolean isMetBy(
+            LedgerChecks.Floor floor, IndexInfo index, GroupInfo group, long[] seqNos, LogLineage lineage) {
         return true;
     }
 }

@@ -1,6 +1,6 @@
 package io.cutline.cluster.meta;
 
-import io.cutline.net.state.IndexInfo;
+import io.cutline.metadata.IndexInfo;
 import io.cutline.planted.StandIn;
 
 /** The metadata does not stop an index that has lost writes. It goes with {@link io.cutline.cluster.data.ServeAfterLoss}. */

@@ -1,6 +1,6 @@
 package io.cutline.cluster.recovery;
 
-import io.cutline.net.state.GroupInfo;
+import io.cutline.metadata.GroupInfo;
 import io.cutline.planted.StandIn;
 
 /** An empty replica opens whatever its peers hold. Without this, it would stay closed beside a stale one, and hide its voice. */

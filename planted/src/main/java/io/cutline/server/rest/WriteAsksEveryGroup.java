@@ -1,7 +1,7 @@
 package io.cutline.server.rest;
 
-import io.cutline.cluster.data.Documents;
-import io.cutline.net.state.IndexInfo;
+import io.cutline.cluster.write.Documents;
+import io.cutline.metadata.IndexInfo;
 import io.cutline.planted.StandIn;
 import io.cutline.shard.Write;
 import io.cutline.shard.WriteResult;

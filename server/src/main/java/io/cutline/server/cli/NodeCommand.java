@@ -5,7 +5,7 @@ import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.settings.NodeSetting;
 import io.cutline.core.settings.NodeSettings;
 import io.cutline.core.wire.WireLevel;
-import io.cutline.net.state.NodeTraits;
+import io.cutline.metadata.NodeTraits;
 import io.cutline.raft.GroupRoom;
 import io.cutline.server.Node;
 import io.cutline.server.security.Credentials;

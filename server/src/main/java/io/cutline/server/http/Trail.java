@@ -10,7 +10,7 @@ import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.access.Audit;
 import io.cutline.core.access.Caller;
-import io.cutline.net.state.Repository;
+import io.cutline.metadata.Repository;
 import io.cutline.server.net.Client;
 import io.cutline.server.security.AuditLog;
 import io.cutline.server.security.Users;

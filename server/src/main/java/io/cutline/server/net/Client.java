@@ -2,7 +2,7 @@ package io.cutline.server.net;
 
 import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.BootClock;
-import io.cutline.net.state.Asker;
+import io.cutline.metadata.ClientPresence;
 import io.cutline.net.transport.ChannelWriter;
 import io.cutline.net.transport.Strangers;
 import io.netty.buffer.ByteBuf;
@@ -288,7 +288,7 @@ public final class Client {
     private void serve(Duration waitedForThread) {
         waited = waitedForThread;
         try {
-            new Asker(() -> nextPoll().thenApply(_ -> channel.isActive()), () -> !channel.isActive())
+            new ClientPresence(() -> nextPoll().thenApply(_ -> channel.isActive()), () -> !channel.isActive())
                     .run(() -> protocol.serve(this));
         } catch (ClientGone _) {
             LOG.debug("{} has gone", channel.remoteAddress());

@@ -14,12 +14,13 @@ import io.cutline.cut.CutLease;
 import io.cutline.cut.Cuts;
 import io.cutline.exec.coordinator.EngineSettings;
 import io.cutline.exec.coordinator.QueryEngine;
+import io.cutline.joinindex.SlabJoinIndexProvider;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.GroupInfo;
+import io.cutline.metadata.IndexInfo;
+import io.cutline.metadata.IndexSettings;
+import io.cutline.metadata.MetadataView;
 import io.cutline.net.health.PeerHealth;
-import io.cutline.net.state.Catalog;
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.GroupInfo;
-import io.cutline.net.state.IndexInfo;
-import io.cutline.net.state.IndexSettings;
 import io.cutline.shard.ProjectionMode;
 import io.cutline.shard.Shard;
 import io.cutline.shard.ShardStore;
@@ -44,7 +45,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 
 /** SQL over shards of its own. It shares nothing with the node but the JVM, and has no log and no port. */
-final class Sandbox implements Catalog, Cuts, AutoCloseable {
+final class Sandbox implements MetadataView, Cuts, AutoCloseable {
     private static final int SHARDS = 8;
 
     private final ThreadScheduler timers = new ThreadScheduler("rehearsal-timers");
@@ -62,7 +63,7 @@ final class Sandbox implements Catalog, Cuts, AutoCloseable {
         this.folder = folder;
         MemoryPool pool = MemoryPool.of(NodeSettings.inForce());
         CpuScheduler cpu = new CpuScheduler(2);
-        store = new LuceneShardStore(ProjectionMode.inForce(), pool, cpu, System::nanoTime);
+        store = new LuceneShardStore(ProjectionMode.inForce(), SlabJoinIndexProvider::new, pool, cpu, System::nanoTime);
         Transport transport = new Mirror();
         var host = new QueryEngine.Host(
                 new PeerHealth(transport, timers),

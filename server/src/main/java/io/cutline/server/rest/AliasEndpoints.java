@@ -10,13 +10,13 @@ import io.cutline.core.access.Audit;
 import io.cutline.core.access.Right;
 import io.cutline.core.wire.WireLevel;
 import io.cutline.cut.CutService;
-import io.cutline.net.state.Admin;
-import io.cutline.net.state.AliasChange;
-import io.cutline.net.state.AliasWrites;
-import io.cutline.net.state.Catalog;
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.FormerNames;
-import io.cutline.net.state.IndexInfo;
+import io.cutline.metadata.Admin;
+import io.cutline.metadata.AliasChange;
+import io.cutline.metadata.AliasWrites;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.FormerNames;
+import io.cutline.metadata.IndexInfo;
+import io.cutline.metadata.MetadataView;
 import io.cutline.plan.algebra.Lists;
 import io.cutline.server.http.Harmless;
 import io.cutline.server.http.Json;
@@ -38,11 +38,11 @@ public final class AliasEndpoints {
     /** For {@code cutline restore}, which must not add its indices to an alias that another has made. */
     private static final String IF_UNUSED = "if_unused";
 
-    private final Catalog catalog;
+    private final MetadataView catalog;
     private final Admin admin;
     private final CutService cuts;
 
-    public AliasEndpoints(Catalog catalog, Admin admin, CutService cuts) {
+    public AliasEndpoints(MetadataView catalog, Admin admin, CutService cuts) {
         this.cuts = cuts;
         this.catalog = catalog;
         this.admin = admin;

@@ -3,11 +3,11 @@ package io.cutline.server.rest;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
-import io.cutline.cluster.data.Documents;
+import io.cutline.cluster.write.Documents;
 import io.cutline.core.CutlineException;
 import io.cutline.cut.CutService;
-import io.cutline.net.state.Admin;
-import io.cutline.net.state.Catalog;
+import io.cutline.metadata.Admin;
+import io.cutline.metadata.MetadataView;
 import io.cutline.server.http.Json;
 import io.cutline.server.http.Reply;
 import io.cutline.server.http.Request;
@@ -46,12 +46,12 @@ public final class BulkEndpoint {
     private final CutService cuts;
     private final Counter refusedItems;
 
-    public BulkEndpoint(Catalog catalog, Documents documents, Admin admin, CutService cuts, MeterRegistry meters) {
+    public BulkEndpoint(MetadataView catalog, Documents documents, Admin admin, CutService cuts, MeterRegistry meters) {
         this(catalog, documents, (index, writes, share) -> documents.write(index, writes, share), admin, cuts, meters);
     }
 
     BulkEndpoint(
-            Catalog catalog,
+            MetadataView catalog,
             Documents documents,
             BulkWrites.Sender sender,
             Admin admin,

@@ -1,6 +1,6 @@
 package io.cutline.server.rest;
 
-import io.cutline.cluster.data.Documents;
+import io.cutline.cluster.write.Documents;
 import io.cutline.core.CutlineException;
 import java.util.HashMap;
 import java.util.Map;

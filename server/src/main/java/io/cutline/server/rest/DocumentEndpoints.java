@@ -5,17 +5,17 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Suppliers;
-import io.cutline.cluster.data.Documents;
+import io.cutline.cluster.write.Documents;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.Glob;
 import io.cutline.core.access.Right;
 import io.cutline.core.cpu.Effort;
 import io.cutline.cut.CutService;
-import io.cutline.net.state.Admin;
-import io.cutline.net.state.Catalog;
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.IndexInfo;
+import io.cutline.metadata.Admin;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.IndexInfo;
+import io.cutline.metadata.MetadataView;
 import io.cutline.server.http.Harmless;
 import io.cutline.server.http.Json;
 import io.cutline.server.http.Reply;
@@ -58,12 +58,12 @@ public final class DocumentEndpoints {
     /** Each may hold a document that nothing has been charged for yet. */
     private static final int GETS_AT_ONCE = 16;
 
-    private final Catalog catalog;
+    private final MetadataView catalog;
     private final Documents documents;
     private final WriteTargets targets;
     private final CutService cuts;
 
-    public DocumentEndpoints(Catalog catalog, Documents documents, Admin admin, CutService cuts) {
+    public DocumentEndpoints(MetadataView catalog, Documents documents, Admin admin, CutService cuts) {
         this.targets = new WriteTargets(catalog, documents, admin);
         this.catalog = catalog;
         this.documents = documents;

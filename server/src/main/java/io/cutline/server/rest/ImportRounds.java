@@ -2,8 +2,8 @@ package io.cutline.server.rest;
 
 import com.google.common.primitives.Ints;
 import io.cutline.core.wire.WireLevel;
-import io.cutline.net.state.Admin;
-import io.cutline.net.state.IndexInfo;
+import io.cutline.metadata.Admin;
+import io.cutline.metadata.IndexInfo;
 import io.cutline.server.http.Request;
 import io.cutline.shard.Write;
 import java.time.Duration;

@@ -1,20 +1,20 @@
 package io.cutline.server.rest;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.cutline.cluster.data.Documents;
 import io.cutline.cluster.meta.Command;
 import io.cutline.cluster.meta.IndexRules;
 import io.cutline.cluster.meta.KnownIndices;
+import io.cutline.cluster.write.Documents;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.access.Right;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.wire.WireLevel;
 import io.cutline.cut.named.NamedCuts;
-import io.cutline.net.state.Admin;
-import io.cutline.net.state.Catalog;
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.IndexInfo;
+import io.cutline.metadata.Admin;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.IndexInfo;
+import io.cutline.metadata.MetadataView;
 import io.cutline.server.http.Json;
 import io.cutline.server.http.Reply;
 import io.cutline.server.http.Request;
@@ -32,14 +32,14 @@ import java.util.function.Predicate;
 
 /** Creating, reading and deleting indices and changing their mappings and settings. */
 public final class IndexEndpoints {
-    private final Catalog catalog;
+    private final MetadataView catalog;
     private final Documents documents;
     private final Admin admin;
     private final NamedCuts namedCuts;
     private final KnownIndices knownIndices;
 
     public IndexEndpoints(
-            Catalog catalog, Documents documents, Admin admin, NamedCuts namedCuts, KnownIndices knownIndices) {
+            MetadataView catalog, Documents documents, Admin admin, NamedCuts namedCuts, KnownIndices knownIndices) {
         this.knownIndices = knownIndices;
         this.namedCuts = namedCuts;
         this.catalog = catalog;

@@ -3,7 +3,7 @@ package io.cutline.server.rest;
 import com.google.common.hash.BloomFilter;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
-import io.cutline.net.state.IndexInfo;
+import io.cutline.metadata.IndexInfo;
 import io.cutline.shard.Write;
 import io.cutline.shard.WriteResult;
 import io.cutline.shard.document.NewFields;

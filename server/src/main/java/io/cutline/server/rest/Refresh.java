@@ -3,7 +3,7 @@ package io.cutline.server.rest;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.cutline.core.ErrorCode;
 import io.cutline.cut.CutService;
-import io.cutline.net.state.IndexInfo;
+import io.cutline.metadata.IndexInfo;
 import io.cutline.server.http.Request;
 import java.io.IOException;
 import java.util.List;

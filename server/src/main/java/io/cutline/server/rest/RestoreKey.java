@@ -1,7 +1,7 @@
 package io.cutline.server.rest;
 
 import io.cutline.core.ErrorCode;
-import io.cutline.net.state.IndexInfo;
+import io.cutline.metadata.IndexInfo;
 import io.cutline.server.http.Request;
 
 /** Binds the requests of {@code cutline restore} to the index that it made, and keeps others' writes out until that is whole. */

@@ -3,7 +3,7 @@ package io.cutline.server.rest;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutline.core.Glob;
 import io.cutline.core.access.Right;
-import io.cutline.net.state.Repository;
+import io.cutline.metadata.Repository;
 import io.cutline.server.http.Json;
 import io.cutline.server.http.Reply;
 import io.cutline.server.http.Request;

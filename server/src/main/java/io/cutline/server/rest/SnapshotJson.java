@@ -2,7 +2,7 @@ package io.cutline.server.rest;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.cutline.net.state.IndexInfo;
+import io.cutline.metadata.IndexInfo;
 import io.cutline.server.http.Json;
 import io.cutline.snapshot.Summary;
 import io.cutline.snapshot.archive.Begun;

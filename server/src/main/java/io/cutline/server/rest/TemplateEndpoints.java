@@ -7,10 +7,10 @@ import io.cutline.cluster.meta.IndexRules;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.Glob;
 import io.cutline.core.access.Right;
-import io.cutline.net.state.Admin;
-import io.cutline.net.state.Catalog;
-import io.cutline.net.state.IndexInfo;
-import io.cutline.net.state.IndexTemplate;
+import io.cutline.metadata.Admin;
+import io.cutline.metadata.IndexInfo;
+import io.cutline.metadata.IndexTemplate;
+import io.cutline.metadata.MetadataView;
 import io.cutline.server.http.Json;
 import io.cutline.server.http.Reply;
 import io.cutline.server.http.Request;
@@ -32,10 +32,10 @@ public final class TemplateEndpoints {
     private static final int MAX_PATTERNS = 32;
     private static final int MAX_LENGTH = 256 << 10;
 
-    private final Catalog catalog;
+    private final MetadataView catalog;
     private final Admin admin;
 
-    public TemplateEndpoints(Catalog catalog, Admin admin) {
+    public TemplateEndpoints(MetadataView catalog, Admin admin) {
         this.catalog = catalog;
         this.admin = admin;
     }

@@ -7,7 +7,7 @@ import io.cutline.core.ErrorCode;
 import io.cutline.core.access.Limit;
 import io.cutline.core.access.Right;
 import io.cutline.core.access.Rights;
-import io.cutline.net.state.AccessChange;
+import io.cutline.metadata.AccessChange;
 import io.cutline.server.http.Json;
 import io.cutline.server.http.Reply;
 import io.cutline.server.http.Request;

@@ -1,7 +1,7 @@
 package io.cutline.server.rest;
 
 import com.fasterxml.jackson.core.JsonGenerator;
-import io.cutline.net.state.IndexInfo;
+import io.cutline.metadata.IndexInfo;
 import io.cutline.shard.Version;
 import io.cutline.shard.WriteResult;
 import java.io.IOException;

@@ -1,17 +1,17 @@
 package io.cutline.server.rest;
 
 import com.google.common.collect.ImmutableMap;
-import io.cutline.cluster.data.Documents;
+import io.cutline.cluster.write.Documents;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.access.Audit;
 import io.cutline.core.access.Right;
 import io.cutline.core.data.Mapping;
-import io.cutline.net.state.Admin;
-import io.cutline.net.state.Catalog;
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.IndexInfo;
-import io.cutline.net.state.IndexTemplate;
+import io.cutline.metadata.Admin;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.IndexInfo;
+import io.cutline.metadata.IndexTemplate;
+import io.cutline.metadata.MetadataView;
 import io.cutline.server.http.Json;
 import io.cutline.server.http.Request;
 import io.cutline.server.search.IndexNames;
@@ -29,7 +29,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** What comes before writes are sent: finding their index or making it from a template, and mapping their new fields if it is dynamic. */
-record WriteTargets(Catalog catalog, Documents documents, Admin admin) {
+record WriteTargets(MetadataView catalog, Documents documents, Admin admin) {
     /** A document is decoded to be parsed, and a long string in it passes through more buffers. */
     private static final int WORKING_BYTES_PER_BYTE = 6;
 

@@ -1,10 +1,10 @@
 package io.cutline.server.search;
 
 import io.cutline.core.ErrorCode;
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.FormerNames;
-import io.cutline.net.state.IndexInfo;
-import io.cutline.net.state.NamedCut;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.FormerNames;
+import io.cutline.metadata.IndexInfo;
+import io.cutline.metadata.NamedCut;
 import io.cutline.plan.algebra.Lists;
 import java.util.List;
 import java.util.function.Predicate;

@@ -10,10 +10,10 @@ import io.cutline.cut.Cut;
 import io.cutline.cut.CutCatalog;
 import io.cutline.cut.CutLease;
 import io.cutline.cut.Cuts;
-import io.cutline.net.state.Catalog;
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.IndexInfo;
-import io.cutline.net.state.NamedCut;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.IndexInfo;
+import io.cutline.metadata.MetadataView;
+import io.cutline.metadata.NamedCut;
 import io.cutline.server.http.Request;
 import io.cutline.server.http.RequestSession;
 import io.cutline.server.http.TreeSize;
@@ -57,7 +57,7 @@ final class Reading implements AutoCloseable {
         }
     }
 
-    private final Catalog catalog;
+    private final MetadataView catalog;
     private final Cuts cuts;
     private final Request request;
     private final RequestSession own;
@@ -69,7 +69,7 @@ final class Reading implements AutoCloseable {
     private Runnable checkpoint = () -> {};
     private long uncharged;
 
-    private Reading(Catalog catalog, Cuts cuts, Sessions sessions, Request request, Duration spent) {
+    private Reading(MetadataView catalog, Cuts cuts, Sessions sessions, Request request, Duration spent) {
         this.catalog = catalog;
         this.cuts = cuts;
         this.request = request;
@@ -77,7 +77,7 @@ final class Reading implements AutoCloseable {
     }
 
     /** The work is begun again if what it names changes before it has its cut. */
-    static <T> T of(Catalog catalog, Cuts cuts, Sessions sessions, Request request, Work<T> work) {
+    static <T> T of(MetadataView catalog, Cuts cuts, Sessions sessions, Request request, Work<T> work) {
         Stopwatch time = Stopwatch.createStarted();
         for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
             try (Reading reading = new Reading(catalog, cuts, sessions, request, time.elapsed())) {

@@ -6,7 +6,7 @@ import io.cutline.core.data.FieldType;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.data.Table;
 import io.cutline.core.data.Type;
-import io.cutline.net.state.IndexInfo;
+import io.cutline.metadata.IndexInfo;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

@@ -3,14 +3,14 @@ package io.cutline.server.search;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.cutline.cluster.data.Documents;
+import io.cutline.cluster.write.Documents;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.cut.CutService;
-import io.cutline.net.state.Admin;
-import io.cutline.net.state.Catalog;
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.IndexInfo;
+import io.cutline.metadata.Admin;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.IndexInfo;
+import io.cutline.metadata.MetadataView;
 import io.cutline.server.http.Harmless;
 import io.cutline.server.http.Json;
 import io.cutline.server.http.Reply;
@@ -60,13 +60,13 @@ public final class SearchEndpoints {
     /** The keys of a search that the query string may give too. */
     private static final List<String> OF_A_SEARCH = List.of("from", "size", "track_total_hits", "version");
 
-    private final Catalog catalog;
+    private final MetadataView catalog;
     private final Sessions sessions;
     private final Documents documents;
     private final Admin admin;
     private final CutService cuts;
 
-    public SearchEndpoints(Catalog catalog, Sessions sessions, Documents documents, Admin admin, CutService cuts) {
+    public SearchEndpoints(MetadataView catalog, Sessions sessions, Documents documents, Admin admin, CutService cuts) {
         this.admin = admin;
         this.catalog = catalog;
         this.sessions = sessions;

@@ -8,11 +8,11 @@ import io.cutline.core.access.Right;
 import io.cutline.core.data.FieldType;
 import io.cutline.core.data.Mapping;
 import io.cutline.cut.Cut;
-import io.cutline.net.state.Catalog;
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.FormerNames;
-import io.cutline.net.state.IndexInfo;
-import io.cutline.net.state.NamedCut;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.FormerNames;
+import io.cutline.metadata.IndexInfo;
+import io.cutline.metadata.MetadataView;
+import io.cutline.metadata.NamedCut;
 import io.cutline.plan.algebra.Lists;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -57,7 +57,7 @@ public final class Targets {
     }
 
     /** A leased state may lack a new index. A search of no index takes no cut that would show that, so it asks the metadata's leader. */
-    static Targets in(Catalog catalog, Function<ClusterState, Targets> resolve) {
+    static Targets in(MetadataView catalog, Function<ClusterState, Targets> resolve) {
         try {
             Targets found = resolve.apply(catalog.leased().join());
             if (!found.indices.isEmpty()) {

@@ -2,7 +2,7 @@ package io.cutline.server.security;
 
 import com.ongres.scram.common.util.TlsServerEndpoint;
 import io.cutline.cluster.meta.Logins;
-import io.cutline.net.state.Catalog;
+import io.cutline.metadata.MetadataView;
 import io.cutline.net.transport.PeerTls;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
@@ -47,7 +47,7 @@ public record Credentials(PrivateKey key, X509Certificate certificate, X509Certi
         return new PeerTls(key, certificate, authority);
     }
 
-    public Security forClients(Catalog catalog, Logins logins) throws IOException {
+    public Security forClients(MetadataView catalog, Logins logins) throws IOException {
         try {
             return new Security(
                     SslContextBuilder.forServer(key, certificate)

@@ -2,8 +2,8 @@ package io.cutline.server.security;
 
 import io.cutline.core.ErrorCode;
 import io.cutline.core.access.Caller;
-import io.cutline.net.state.AccessChange;
-import io.cutline.net.state.Admin;
+import io.cutline.metadata.AccessChange;
+import io.cutline.metadata.Admin;
 import io.cutline.sql.Accounts;
 import java.util.List;
 

@@ -11,11 +11,11 @@ import io.cutline.core.ErrorCode;
 import io.cutline.core.access.Audit;
 import io.cutline.core.access.Caller;
 import io.cutline.core.access.Rights;
-import io.cutline.net.state.Access;
-import io.cutline.net.state.Author;
-import io.cutline.net.state.Catalog;
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.User;
+import io.cutline.metadata.Access;
+import io.cutline.metadata.Author;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.MetadataView;
+import io.cutline.metadata.User;
 import java.security.SecureRandom;
 import java.util.Map;
 import java.util.Optional;
@@ -56,7 +56,7 @@ public final class Users {
     private record Resolved(long version, Map<User, Access> byUser) {}
 
     private final FirstUser first;
-    private final Catalog catalog;
+    private final MetadataView catalog;
     private final Logins logins;
     private final HashFunction fingerprints = Hashing.hmacSha256(new SecureRandom().generateSeed(32));
 
@@ -68,7 +68,7 @@ public final class Users {
 
     private volatile Resolved resolved = new Resolved(-1, new ConcurrentHashMap<>());
 
-    public Users(FirstUser first, Catalog catalog, Logins logins) {
+    public Users(FirstUser first, MetadataView catalog, Logins logins) {
         this.first = first;
         this.catalog = catalog;
         this.logins = logins;

@@ -3,8 +3,8 @@ package io.cutline.server.pg;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutline.cluster.meta.Logins;
-import io.cutline.net.state.Catalog;
-import io.cutline.net.state.ClusterState;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.MetadataView;
 import io.cutline.server.FakeSessions;
 import io.cutline.server.net.Budget;
 import io.cutline.server.net.Ports;
@@ -32,7 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** What a whole cluster cannot easily be made to show of logging in. */
-class ScramTest implements Catalog {
+class ScramTest implements MetadataView {
     private static final String PASSWORD = "a-password";
 
     private final Ports ports = new Ports();

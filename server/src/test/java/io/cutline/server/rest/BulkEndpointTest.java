@@ -4,16 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
-import io.cutline.cluster.data.Documents;
+import io.cutline.cluster.write.Documents;
 import io.cutline.core.access.Caller;
 import io.cutline.core.data.Mapping;
+import io.cutline.metadata.AliasWrites;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.GroupInfo;
+import io.cutline.metadata.IndexInfo;
+import io.cutline.metadata.IndexSettings;
+import io.cutline.metadata.MetadataView;
 import io.cutline.net.health.PeerHealth;
-import io.cutline.net.state.AliasWrites;
-import io.cutline.net.state.Catalog;
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.GroupInfo;
-import io.cutline.net.state.IndexInfo;
-import io.cutline.net.state.IndexSettings;
 import io.cutline.server.http.Json;
 import io.cutline.server.http.Reply;
 import io.cutline.server.http.Request;
@@ -56,7 +56,7 @@ class BulkEndpointTest {
     void flood() {
         Simulation sim = new Simulation(1);
         SimNode door = sim.start("door");
-        Catalog catalog = new Catalog() {
+        MetadataView catalog = new MetadataView() {
             @Override
             public ClusterState state() {
                 return known;

@@ -4,18 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.reflect.Reflection;
-import io.cutline.cluster.data.Documents;
+import io.cutline.cluster.write.Documents;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.FieldType;
 import io.cutline.core.data.Mapping;
+import io.cutline.metadata.Admin;
+import io.cutline.metadata.AliasWrites;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.GroupInfo;
+import io.cutline.metadata.IndexInfo;
+import io.cutline.metadata.IndexSettings;
+import io.cutline.metadata.MetadataView;
 import io.cutline.net.health.PeerHealth;
-import io.cutline.net.state.Admin;
-import io.cutline.net.state.AliasWrites;
-import io.cutline.net.state.Catalog;
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.GroupInfo;
-import io.cutline.net.state.IndexInfo;
-import io.cutline.net.state.IndexSettings;
 import io.cutline.server.http.Authenticator;
 import io.cutline.server.http.HttpProtocol;
 import io.cutline.server.http.Json;
@@ -78,7 +78,7 @@ class LargeBulkTest {
     @BeforeEach
     void listen() throws IOException {
         SimNode door = new Simulation(1).start("door");
-        Catalog catalog = new Catalog() {
+        MetadataView catalog = new MetadataView() {
             @Override
             public ClusterState state() {
                 return known;

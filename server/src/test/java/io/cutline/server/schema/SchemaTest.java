@@ -18,9 +18,9 @@ import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** Holds the product's encoded types to docs/schema.txt. {@code bin/schema} runs this to bring that file up to date. */
+/** Holds the product's encoded types to docs/internals/schema.txt. {@code bin/schema} runs this to bring that file up to date. */
 class SchemaTest {
-    private static final Path FILE = Path.of("../docs/schema.txt");
+    private static final Path FILE = Path.of("../docs/internals/schema.txt");
     /**
      * Another mode rewrites the file, which saves editing it by hand and is nothing to measure. It is off so that a
      * type cannot change unnoticed. Turn it on, through {@code bin/schema}, when one is meant to. See
@@ -47,7 +47,7 @@ class SchemaTest {
         assertNone(schema.conflictsWith(recorded), """
                 These changes give old bytes a new meaning.
                 - A new constant or case needs a @Tag that its type has never used, and a new field needs @Added.
-                - If you only renamed something, rename it in docs/schema.txt too.
+                - If you only renamed something, rename it in docs/internals/schema.txt too.
                 - A handwritten codec may write more only where WireLevel.allows a new level. Then put its new line there by hand.
                 - If the break is meant, run `bin/schema --replace`. Unless no release has had those lines, also raise
                   WIRE_VERSION and both wire levels, which costs users a full stop.""");
@@ -71,7 +71,7 @@ class SchemaTest {
         if (MODE.equals("check")) {
             assertNone(
                     fresh,
-                    "These are new, and compatible. Run `bin/schema` to add them to docs/schema.txt, and commit that.");
+                    "These are new, and compatible. Run `bin/schema` to add them to docs/internals/schema.txt, and commit that.");
         } else {
             recorded.addAll(schema.lines);
             Files.write(

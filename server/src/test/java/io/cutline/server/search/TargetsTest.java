@@ -8,13 +8,13 @@ import io.cutline.core.access.Caller;
 import io.cutline.core.data.Mapping;
 import io.cutline.cut.Cut;
 import io.cutline.cut.named.NamedLease;
-import io.cutline.net.state.AliasWrites;
-import io.cutline.net.state.Catalog;
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.FormerNames;
-import io.cutline.net.state.IndexInfo;
-import io.cutline.net.state.IndexSettings;
-import io.cutline.net.state.NamedCut;
+import io.cutline.metadata.AliasWrites;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.FormerNames;
+import io.cutline.metadata.IndexInfo;
+import io.cutline.metadata.IndexSettings;
+import io.cutline.metadata.MetadataView;
+import io.cutline.metadata.NamedCut;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +30,7 @@ class TargetsTest {
     private static final IndexInfo NEW =
             new IndexInfo("logs-1", new UUID(1, 1), 0, true, IndexSettings.DEFAULT, Mapping.EMPTY, List.of());
 
-    private static final class Lagging implements Catalog {
+    private static final class Lagging implements MetadataView {
         @Override
         public ClusterState state() {
             return new ClusterState(1, Map.of(), Map.of());

@@ -6,10 +6,10 @@ import com.google.common.reflect.Reflection;
 import io.cutline.cluster.meta.Logins;
 import io.cutline.core.access.Caller;
 import io.cutline.core.access.Rights;
-import io.cutline.net.state.AccessChange;
-import io.cutline.net.state.Admin;
-import io.cutline.net.state.Catalog;
-import io.cutline.net.state.ClusterState;
+import io.cutline.metadata.AccessChange;
+import io.cutline.metadata.Admin;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.MetadataView;
 import io.cutline.simulation.SimNode;
 import io.cutline.simulation.Simulation;
 import java.util.ArrayList;
@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 class DirectoryTest {
     private ClusterState state = ClusterState.EMPTY.withVersion(1);
 
-    private final Catalog catalog = new Catalog() {
+    private final MetadataView catalog = new MetadataView() {
         @Override
         public ClusterState state() {
             return state;

@@ -1,9 +1,9 @@
 package io.cutline.shard.join;
 
+import io.cutline.shard.numbering.KeysByNumber;
 import io.cutline.shard.numbering.NumberingName;
 import io.cutline.shard.numbering.Numberings;
 import io.cutline.shard.numbering.Renumbering;
-import io.cutline.shard.numbering.Spelling;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -13,7 +13,7 @@ public interface NumberSource {
     /** The numbers from one up to another. An answer may stop short. */
     record Range(NumberingName name, int from, int to) {}
 
-    CompletableFuture<List<Optional<Spelling>>> spell(List<Range> ranges);
+    CompletableFuture<List<Optional<KeysByNumber>>> spell(List<Range> ranges);
 
     CompletableFuture<List<Optional<Renumbering>>> renumbering(List<Range> ranges);
 }

@@ -12,12 +12,12 @@ public interface Readiness {
     long LOOK_MILLIS = 200;
 
     /** For each large index that queries have read in the last seconds. */
-    default List<Wishes> wishes() {
+    default List<WarmHints> wishes() {
         return List.of();
     }
 
     /** Sets about building what another node's queries have asked for. That does not make them this node's own wishes. */
-    default void prepareFor(Wishes wishes) {}
+    default void prepareFor(WarmHints wishes) {}
 
     /** Whether scans of a large index are slow here for now, since its shards have just opened and lack what they had in memory. */
     default boolean isWarming(UUID index) {

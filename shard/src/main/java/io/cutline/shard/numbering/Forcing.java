@@ -26,7 +26,7 @@ final class Forcing {
         return atRandom && ThreadLocalRandom.current().nextBoolean();
     }
 
-    void before(Map<ShardNumberings, PartsReader> shards, Column key, Demand demand, Proposals proposals) {
+    void before(Map<ShardNumberings, PartsReader> shards, Column key, SortOrderDemand demand, Proposals proposals) {
         RandomGenerator random = ThreadLocalRandom.current();
         List<Column> order = new ArrayList<>(demand.columns());
         if (atRandom) {

@@ -10,7 +10,7 @@ import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
 
 /**
- * Keys in a file, as a {@link Spelling} has them, and then where every sixteenth begins. Null stands for NULL.
+ * Keys in a file, as a {@link KeysByNumber} has them, and then where every sixteenth begins. Null stands for NULL.
  *
  * @param keysAt where the first key is in the file
  */
@@ -27,7 +27,7 @@ record KeyList(long keysAt, long startsAt, int size) {
     /** Fills {@code into} and gives it, unless the key is NULL. */
     static BytesRef readKey(DataInput in, BytesRef into) throws IOException {
         int length = in.readVInt() - 1;
-        if (length == Spelling.NULL) {
+        if (length == KeysByNumber.NULL) {
             return null;
         }
         into.bytes = ArrayUtil.growNoCopy(into.bytes, length);
@@ -38,8 +38,8 @@ record KeyList(long keysAt, long startsAt, int size) {
 
     static long digestAfter(long digest, BytesRef key) {
         return key == null
-                ? Spelling.digestAfter(digest, BytesRef.EMPTY_BYTES, 0, Spelling.NULL)
-                : Spelling.digestAfter(digest, key.bytes, key.offset, key.length);
+                ? KeysByNumber.digestAfter(digest, BytesRef.EMPTY_BYTES, 0, KeysByNumber.NULL)
+                : KeysByNumber.digestAfter(digest, key.bytes, key.offset, key.length);
     }
 
     static final class Writer {

@@ -52,7 +52,7 @@ public final class KnownNumbers {
     }
 
     /** It may repeat numbers, but must leave no gap. */
-    public synchronized void add(Spelling spelling) {
+    public synchronized void add(KeysByNumber spelling) {
         requireNoGap(spelling.name(), spelling.from());
         int offset = 0;
         for (int number = spelling.from(); number < spelling.to(); number++) {
@@ -60,7 +60,7 @@ public final class KnownNumbers {
             int later = number - name.sorted();
             if (number >= count && later >= 0) {
                 digests = ArrayUtil.grow(digests, later + 2);
-                digests[later + 1] = Spelling.digestAfter(digests[later], spelling.bytes(), offset, length);
+                digests[later + 1] = KeysByNumber.digestAfter(digests[later], spelling.bytes(), offset, length);
             }
             offset += Math.max(0, length);
         }

@@ -43,7 +43,7 @@ public final class LocalNumberings implements Numberings {
     private final Optional<Forcing> forcing;
     private final BiConsumer<UUID, ScanSpec> checkTerms;
     private final Map<LiveShard, ShardNumberings> shards = new ConcurrentHashMap<>();
-    private final Map<Keyed<UUID>, Demand> demands = new ConcurrentHashMap<>();
+    private final Map<Keyed<UUID>, SortOrderDemand> demands = new ConcurrentHashMap<>();
     private final Map<Keyed<ShardNumberings>, Renewal> renewals = new ConcurrentHashMap<>();
     private final Proposals proposals = new Proposals();
 
@@ -114,7 +114,7 @@ public final class LocalNumberings implements Numberings {
         if (mode == ProjectionMode.OFF || asked.isEmpty() || !Numberings.canNumber(key)) {
             return;
         }
-        Demand demand = demandOf(asked.keySet().iterator().next(), key);
+        SortOrderDemand demand = demandOf(asked.keySet().iterator().next(), key);
         shape.ifPresent(demand::add);
         if (forcing.isPresent()) {
             asked.keySet().forEach(shard -> ask(shard, key));
@@ -143,8 +143,9 @@ public final class LocalNumberings implements Numberings {
         return renewal;
     }
 
-    private Demand demandOf(ShardNumberings shard, Column key) {
-        return demands.computeIfAbsent(new Keyed<>(shard.shard().settings().index(), key), _ -> new Demand(room));
+    private SortOrderDemand demandOf(ShardNumberings shard, Column key) {
+        return demands.computeIfAbsent(
+                new Keyed<>(shard.shard().settings().index(), key), _ -> new SortOrderDemand(room));
     }
 
     Optional<NumberedReader> open(PartsReader reader, Column key) {
@@ -213,7 +214,7 @@ public final class LocalNumberings implements Numberings {
     }
 
     @Override
-    public Optional<Spelling> spell(Shard shard, NumberingName name, int from, int to) {
+    public Optional<KeysByNumber> spell(Shard shard, NumberingName name, int from, int to) {
         return read(shard, name, numbering -> Optional.of(numbering.spell(from, to)));
     }
 

@@ -30,13 +30,13 @@ final class NewestKeys {
         seenCount = from;
     }
 
-    Optional<Spelling> of(Tail.Seen seen) {
+    Optional<KeysByNumber> of(Tail.Seen seen) {
         int first = firstFor(seen.count());
         if (first >= seen.count() || seen.count() - first > MOST_KEYS) {
             return Optional.empty();
         }
         try {
-            return Optional.of(Spelling.of(
+            return Optional.of(KeysByNumber.of(
                             name,
                             first,
                             seen.count() - first,

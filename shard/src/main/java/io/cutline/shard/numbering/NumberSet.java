@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
  * @param size how many numbers it has
  * @param newest the keys of the numbers that its shard has just given. A node that gets sets often so never has to ask for any
  */
-public record NumberSet(Extent extent, int size, byte[] edgeBytes, byte[] codeBytes, Optional<Spelling> newest) {
+public record NumberSet(Extent extent, int size, byte[] edgeBytes, byte[] codeBytes, Optional<KeysByNumber> newest) {
     /** By hand, since a request has one for each shard of an origin. */
     public static final Codec<NumberSet> CODEC = new Codec<>() {
         @Override
@@ -35,7 +35,7 @@ public record NumberSet(Extent extent, int size, byte[] edgeBytes, byte[] codeBy
             set.newest.ifPresent(newest -> {
                 out.writeCount(newest.from());
                 out.writeCount(newest.lengths().length);
-                Arrays.stream(newest.lengths()).forEach(length -> out.writeCount(length - Spelling.NULL));
+                Arrays.stream(newest.lengths()).forEach(length -> out.writeCount(length - KeysByNumber.NULL));
                 out.writeBytes(newest.bytes());
             });
         }
@@ -55,12 +55,12 @@ public record NumberSet(Extent extent, int size, byte[] edgeBytes, byte[] codeBy
                     in.readBoolean() ? Optional.of(readSpelling(extent.name(), in)) : Optional.empty());
         }
 
-        private static Spelling readSpelling(NumberingName name, WireIn in) {
+        private static KeysByNumber readSpelling(NumberingName name, WireIn in) {
             int from = in.readCount();
-            int[] lengths = IntStream.generate(() -> in.readCount() + Spelling.NULL)
+            int[] lengths = IntStream.generate(() -> in.readCount() + KeysByNumber.NULL)
                     .limit(in.readCount())
                     .toArray();
-            return new Spelling(name, from, lengths, in.readBytes());
+            return new KeysByNumber(name, from, lengths, in.readBytes());
         }
 
         private static void writeName(WireOut out, NumberingName name) {

@@ -313,13 +313,13 @@ final class Numbering {
         return tail.hasDigest(extent.count(), extent.digest());
     }
 
-    Spelling spell(int from, int to) throws IOException {
+    KeysByNumber spell(int from, int to) throws IOException {
         Tail.Seen seen = newest();
         int count = Math.clamp((long) Math.min(to, seen.count()) - from, 0, PAGE_NUMBERS);
-        return Spelling.of(name, from, count, keys(seen), PAGE_BYTES);
+        return KeysByNumber.of(name, from, count, keys(seen), PAGE_BYTES);
     }
 
-    Optional<Spelling> newestKeys(Tail.Seen seen) {
+    Optional<KeysByNumber> newestKeys(Tail.Seen seen) {
         return newestKeys.of(seen);
     }
 

@@ -42,7 +42,7 @@ public interface Numberings {
     boolean isWorthAwaiting(ShardReader reader, Column key, int shards);
 
     /** The keys from one number up to another. It stops at the newest number, and at about two megabytes. */
-    Optional<Spelling> spell(Shard shard, NumberingName name, int from, int to);
+    Optional<KeysByNumber> spell(Shard shard, NumberingName name, int from, int to);
 
     /** As {@link #spell}, by the epoch before, and only for the sorted numbers. */
     Optional<Renumbering> renumbering(Shard shard, NumberingName name, int from, int to);

@@ -95,7 +95,7 @@ final class OriginScanner implements NumberScanner {
     public Optional<NumberSet> find(ShardReader reader, Vector keys) {
         return node.open((PartsReader) reader, key).map(opened -> {
             try (opened) {
-                int[] numbers = opened.numbersOf(Spelling.keysOf(keys));
+                int[] numbers = opened.numbersOf(KeysByNumber.keysOf(keys));
                 return NumberSet.of(opened.extent(), numbers, new int[numbers.length]);
             } catch (IOException e) {
                 throw new UncheckedIOException(e);

@@ -99,7 +99,8 @@ final class Renewal {
     }
 
     /** Sends the first wish as soon as there is one, for the cut of the scan that asks, and says so. Any later try is left to the background. */
-    synchronized boolean proposeFirst(Demand demand, PartsReader reader, Proposals proposals) throws IOException {
+    synchronized boolean proposeFirst(SortOrderDemand demand, PartsReader reader, Proposals proposals)
+            throws IOException {
         boolean due = !hasTried && scans.get() >= LEAST_SCANS && shard.of(key).isEmpty() && shard.couldSort();
         if (due) {
             tried();
@@ -140,7 +141,7 @@ final class Renewal {
     }
 
     /** For one thread. */
-    Optional<Write.Renumber> wish(Demand demand, PartsReader reader) throws IOException {
+    Optional<Write.Renumber> wish(SortOrderDemand demand, PartsReader reader) throws IOException {
         List<LocalEpoch> epochs = shard.of(key);
         if (epochs.isEmpty()) {
             return scans.get() < scansToRepay()

@@ -83,7 +83,7 @@ record SlotRows(NumberedReader reader, int[] slots, PartScan scan, MemoryAccount
             } else {
                 bytes += 2L * one.length;
                 working.cover(bytes);
-                Spelling.add(key.type(), one.bytes, one.offset, one.length, spelt);
+                KeysByNumber.add(key.type(), one.bytes, one.offset, one.length, spelt);
             }
         }
         return spelt.build();

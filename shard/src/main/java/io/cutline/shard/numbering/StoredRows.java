@@ -101,7 +101,7 @@ final class StoredRows {
             }
             Codes codes = codes(some, key);
             for (int row : some.rows()) {
-                out.accept(codes.isNull(row) ? null : Spelling.ofCode(codes.get(row)));
+                out.accept(codes.isNull(row) ? null : KeysByNumber.ofCode(codes.get(row)));
             }
         }
     }

@@ -3,7 +3,6 @@ package io.cutline.shard.part;
 import io.cutline.core.data.Table;
 import io.cutline.shard.Shard;
 import io.cutline.shard.ShardStore;
-import io.cutline.shard.slab.RowName;
 import java.time.Duration;
 import java.util.List;
 
@@ -41,7 +40,7 @@ public record ElementShard(LiveShard documents, List<String> nesting) implements
 
     @Override
     public Shard.Opened openReader(long number) {
-        if (number > maxSeqNo() || number > RowName.MAX_SEQ_NO) {
+        if (number > maxSeqNo() || number > Shard.MAX_SEQ_NO) {
             return new Shard.Opened.Behind(maxSeqNo());
         }
         if (!(documents.openReader(documentOf(number)) instanceof Shard.Opened.Ready(PartsReader reader))) {
@@ -81,6 +80,6 @@ public record ElementShard(LiveShard documents, List<String> nesting) implements
     /** Also once its numbers are too high to name a projection's rows. Its parts are then scanned. */
     @Override
     public boolean isClosed() {
-        return documents.isClosed() || maxSeqNo() > RowName.MAX_SEQ_NO;
+        return documents.isClosed() || maxSeqNo() > Shard.MAX_SEQ_NO;
     }
 }

@@ -25,7 +25,7 @@ import java.util.function.Predicate;
 import org.apache.lucene.util.ArrayUtil;
 
 /** Gathers chosen rows of any number of slices into a batch, whose text it charges for and keeps within bounds. For one thread. */
-final class BatchBuilder {
+public final class BatchBuilder {
     /** For each byte of UTF-8: two in a string, and as many while it is decoded. */
     private static final int WORKING_BYTES = 4;
 
@@ -41,17 +41,17 @@ final class BatchBuilder {
     /** How many rows to try. Where one column stops short, what the columns before it read beyond that is wasted. */
     private int rowsAtOnce = Batch.TARGET_ROWS;
 
-    BatchBuilder(List<SharedField> fields, MemoryAccount memory) {
+    public BatchBuilder(List<SharedField> fields, MemoryAccount memory) {
         this(fields, _ -> null, _ -> null, memory);
     }
 
     /** For a scan's output, which has only rows that passed the filter. */
-    BatchBuilder(List<SharedField> fields, Filter passed, MemoryAccount memory) {
+    public BatchBuilder(List<SharedField> fields, Filter passed, MemoryAccount memory) {
         this(fields, passed::placesOf, _ -> null, memory);
     }
 
     /** @param given for each field, null unless it is not read from the rows */
-    BatchBuilder(List<SharedField> fields, List<GivenCodes> given, MemoryAccount memory) {
+    public BatchBuilder(List<SharedField> fields, List<GivenCodes> given, MemoryAccount memory) {
         this(fields, _ -> null, given::get, memory);
     }
 
@@ -68,7 +68,7 @@ final class BatchBuilder {
                 .count();
     }
 
-    int rows() {
+    public int rows() {
         return rows;
     }
 
@@ -95,7 +95,7 @@ final class BatchBuilder {
     }
 
     /** Adds all the picked rows, and hands on each batch that fills. Stops, and gives false, once {@code out} has. */
-    boolean addAll(RowValues slice, int[] picked, int count, Predicate<Batch> out) {
+    public boolean addAll(RowValues slice, int[] picked, int count, Predicate<Batch> out) {
         for (int from = 0; from < count; ) {
             from += add(slice, picked, from, count);
             if (isFull() && !out.test(build())) {
@@ -106,7 +106,7 @@ final class BatchBuilder {
     }
 
     /** The rows so far. They stay charged until the builder starts on the next. */
-    Batch build() {
+    public Batch build() {
         List<Vector> vectors = new ArrayList<>(columns.size());
         for (Gatherer column : columns) {
             vectors.add(column.build(rows));

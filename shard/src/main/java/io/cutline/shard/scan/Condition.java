@@ -3,7 +3,7 @@ package io.cutline.shard.scan;
 import io.cutline.core.memory.MemoryAccount;
 
 /** One conjunct of a filter, on one column. It never fails, so it may be tested on any row, visible or not. */
-sealed interface Condition permits AnyOf, CodeCondition, HasElement, HasWords, NearText {
+public sealed interface Condition permits AnyOf, CodeCondition, HasElement, HasWords, NearText {
     /** Null if no row of the slice can pass. The test charges {@code memory} for any text that it reads.
      * @param scratch has room for a run of rows, and is shared by all of a scan's tests */
     RowTest bind(Slice slice, MemoryAccount memory, long[] scratch);

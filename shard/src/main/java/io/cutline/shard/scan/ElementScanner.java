@@ -82,7 +82,7 @@ public final class ElementScanner implements Scanner {
     }
 
     /** For any of the tables of the documents that these read. */
-    static List<ShardReader> readersOf(List<String> nesting, List<ShardReader> readers) {
+    public static List<ShardReader> readersOf(List<String> nesting, List<ShardReader> readers) {
         return nesting.isEmpty()
                 ? readers
                 : readers.stream()

@@ -18,9 +18,9 @@ import java.util.stream.Stream;
  * @param prefilters each follows from a conjunct of the residue, and only helps to find the rows that may pass that
  * @param residue what is left for the evaluator
  */
-record Filter(List<Condition> conditions, List<Condition> prefilters, List<Expr> residue) {
+public record Filter(List<Condition> conditions, List<Condition> prefilters, List<Expr> residue) {
     /** @param fields gives the field at a position of the spec's columns */
-    static Filter of(ScanSpec spec, IntFunction<SharedField> fields) {
+    public static Filter of(ScanSpec spec, IntFunction<SharedField> fields) {
         List<Condition> conditions = new ArrayList<>();
 
         for (ScanSpec.Terms terms : spec.terms()) {
@@ -33,7 +33,7 @@ record Filter(List<Condition> conditions, List<Condition> prefilters, List<Expr>
     }
 
     /** @param conditions those that are known already. It adds to them */
-    static Filter of(Expr filter, List<Condition> conditions, IntFunction<SharedField> fields) {
+    public static Filter of(Expr filter, List<Condition> conditions, IntFunction<SharedField> fields) {
         List<Condition> prefilters = new ArrayList<>();
         List<Expr> residue = new ArrayList<>();
         Recogniser recogniser = new Recogniser(fields);

@@ -3,10 +3,10 @@ package io.cutline.shard.scan;
 import io.cutline.core.data.Type;
 import io.cutline.shard.column.CodeReader;
 import io.cutline.shard.column.Dictionary;
-import io.cutline.shard.slab.KeyIds;
+import io.cutline.shard.join.KeyIds;
 
 /** A column of a scan's output that is read from no row. Whoever picks the rows writes a number for each, in the same positions. */
-final class GivenCodes implements CodeReader {
+public final class GivenCodes implements CodeReader {
     final Type type;
 
     /** If so, negative codes must be made NULL. */
@@ -20,7 +20,7 @@ final class GivenCodes implements CodeReader {
      *
      * @param ids null unless the numbers are ids, whose keys are to be given
      */
-    GivenCodes(Type type, int[] numbers, KeyIds ids, boolean mayBeNull) {
+    public GivenCodes(Type type, int[] numbers, KeyIds ids, boolean mayBeNull) {
         this.mayBeNull = mayBeNull;
         this.type = type;
         this.numbers = numbers;

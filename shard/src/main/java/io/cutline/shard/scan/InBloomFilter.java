@@ -12,7 +12,7 @@ import io.cutline.shard.column.Coding;
 import io.cutline.shard.column.Dictionary;
 import io.cutline.shard.column.Postings;
 import io.cutline.shard.column.SharedField;
-import io.cutline.shard.slab.KeyIds;
+import io.cutline.shard.join.KeyIds;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -24,7 +24,7 @@ import java.util.stream.IntStream;
  * A column's value passes a {@link BloomFilter}. The filter is tested against distinct values, whose postings give the rows:
  * numbers in each part, and keywords once for all the node's shards.
  */
-final class InBloomFilter implements CodeCondition {
+public final class InBloomFilter implements CodeCondition {
     /** A scan that has asked about one keyword in this many will ask about most, and in order they are tested faster. */
     private static final int KEYWORDS_PER_TEST = 8;
 
@@ -77,12 +77,12 @@ final class InBloomFilter implements CodeCondition {
         return kept;
     }
 
-    long capacity() {
+    public long capacity() {
         return filter.capacity();
     }
 
     /** The ids of all the keys that pass, in an array that must not be changed. It keeps only those, which take about what the filter does. */
-    int[] idsIn(KeyIds ids) {
+    public int[] idsIn(KeyIds ids) {
         PassingIds known = passingIds;
         boolean continues = known != null && known.of.equals(ids);
         int from = continues ? known.below : 0;

@@ -9,7 +9,7 @@ import io.cutline.shard.column.SharedField;
 import java.util.Set;
 
 /** A column has one of some values or, if negated, has a value that is none of them. */
-record InList(SharedField field, WantedCodes values, boolean negated) implements CodeCondition {
+public record InList(SharedField field, WantedCodes values, boolean negated) implements CodeCondition {
     @Override
     public RowTest bind(Slice slice, MemoryAccount memory, long[] scratch) {
         if (!negated && field.column().isId()) {

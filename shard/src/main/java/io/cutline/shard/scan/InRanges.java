@@ -16,7 +16,7 @@ import java.util.List;
  * @param lows rising, and each above the high before it
  * @param highs inclusive
  */
-record InRanges(SharedField field, long[] lows, long[] highs) implements CodeCondition {
+public record InRanges(SharedField field, long[] lows, long[] highs) implements CodeCondition {
     private static final int SAMPLED_ROWS = 256;
 
     /** Empty if {@code low} is above {@code high}. */

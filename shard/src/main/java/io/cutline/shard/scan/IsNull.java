@@ -6,7 +6,7 @@ import io.cutline.shard.column.Codes;
 import io.cutline.shard.column.SharedField;
 
 /** A column is NULL, or is not. */
-record IsNull(SharedField field, boolean wanted) implements CodeCondition {
+public record IsNull(SharedField field, boolean wanted) implements CodeCondition {
     @Override
     public RowTest bind(Slice slice, MemoryAccount memory, long[] scratch) {
         Codes codes = slice.codes(field);

@@ -6,8 +6,8 @@ import io.cutline.shard.column.Codes;
 import io.cutline.shard.column.Coding;
 
 /** Orders codes for a sort key, so that a higher rank comes earlier in the answer. Ranks of unequal values may tie. */
-record Ranking(boolean descending, boolean nullsFirst) {
-    static Ranking of(SortKey key) {
+public record Ranking(boolean descending, boolean nullsFirst) {
+    public static Ranking of(SortKey key) {
         return new Ranking(key.descending(), key.nullsFirst());
     }
 
@@ -15,7 +15,7 @@ record Ranking(boolean descending, boolean nullsFirst) {
         return of(codes.isNull(row), codes.get(row));
     }
 
-    long of(boolean isNull, long code) {
+    public long of(boolean isNull, long code) {
         if (isNull) {
             return nullsFirst ? Long.MAX_VALUE : Long.MIN_VALUE;
         }
@@ -28,12 +28,12 @@ record Ranking(boolean descending, boolean nullsFirst) {
     }
 
     /** No row of the column ranks higher. */
-    long ofColumn(CodeReader codes) {
+    public long ofColumn(CodeReader codes) {
         return best(codes.hasNulls(), codes.min(), codes.max());
     }
 
     /** The lowest rank that is still wanted, given a sink's bound. */
-    long ofBound(Object bound) {
+    public long ofBound(Object bound) {
         if (bound == null) {
             return Long.MIN_VALUE;
         }

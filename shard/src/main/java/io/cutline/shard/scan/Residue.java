@@ -11,12 +11,12 @@ import java.util.List;
 import java.util.function.IntFunction;
 
 /** The conjuncts that need the general evaluator. They can fail, so they see only visible rows. For one thread. */
-final class Residue {
+public final class Residue {
     private final Evaluator evaluator;
     private final BatchBuilder inputs;
     private final Scratch scratch;
 
-    Residue(List<Expr> conjuncts, IntFunction<SharedField> fields, MemoryAccount memory) {
+    public Residue(List<Expr> conjuncts, IntFunction<SharedField> fields, MemoryAccount memory) {
         Expr condition = Exprs.and(conjuncts);
         List<Integer> used = Exprs.columns(condition).stream().boxed().toList();
         evaluator = Evaluator.compile(Exprs.remap(condition, used::indexOf));
@@ -25,7 +25,7 @@ final class Residue {
     }
 
     /** Keeps, in place, the rows that pass, and counts them. */
-    int keep(RowValues slice, int[] rows, int count) {
+    public int keep(RowValues slice, int[] rows, int count) {
         int[] passed = new int[count];
         int kept = 0;
         for (int from = 0; from < count; ) {

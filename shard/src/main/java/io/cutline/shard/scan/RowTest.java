@@ -7,7 +7,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** A condition on one slice. Lists of rows rise. */
-interface RowTest {
+public interface RowTest {
     /** Keeps, in place, the rows that pass, and counts them. */
     int keep(int[] rows, int count);
 

@@ -10,9 +10,9 @@ import java.util.function.DoubleSupplier;
 import java.util.function.IntFunction;
 
 /** One run of a scanner, on one thread. It finds the rows of slices that pass, and counts the rows that it touched. */
-final class Scan {
+public final class Scan {
     /** Rows go through the tests this many at a time, so that their list stays in the CPU's nearest cache. */
-    static final int RUN_ROWS = 1024;
+    public static final int RUN_ROWS = 1024;
 
     /** Visiting fewer rows of a slice is not worth any postings. */
     private static final int FEW_ROWS = 4096;
@@ -20,7 +20,7 @@ final class Scan {
     static final int RUN_BLOCKS = RUN_ROWS / Codes.BLOCK_ROWS;
 
     /** Takes rows of a slice that passed, in rising order, and says whether to go on. It may change the array. */
-    interface Matches {
+    public interface Matches {
         boolean accept(Slice slice, int[] rows, int count);
     }
 
@@ -44,7 +44,7 @@ final class Scan {
     private Sieve sieve = Sieve.NONE;
     private long visited;
 
-    Scan(Filter filter, IntFunction<SharedField> fields, MemoryAccount memory) {
+    public Scan(Filter filter, IntFunction<SharedField> fields, MemoryAccount memory) {
         this.memory = memory;
         this.conditions = filter.withPrefilters();
         this.hasPrefilters = !filter.prefilters().isEmpty();
@@ -67,7 +67,7 @@ final class Scan {
     }
 
     /** Gives all the slice's matches. This and the methods below return false once {@code out} has, and the scan is then over. */
-    boolean all(Slice slice, Matches out) {
+    public boolean all(Slice slice, Matches out) {
         SliceFilter filter = bind(slice);
         if (filter == null) {
             return true;

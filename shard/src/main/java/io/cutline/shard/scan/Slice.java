@@ -22,7 +22,7 @@ import org.apache.lucene.util.Bits;
 import org.apache.lucene.util.BytesRef;
 
 /** The rows of a part from {@code from} up to {@code to}, as a reader at {@code seqNo} sees them. */
-record Slice(Part part, int from, int to, long seqNo) implements RowValues {
+public record Slice(Part part, int from, int to, long seqNo) implements RowValues {
     /** Adds the reader's slices that hold rows above {@code afterSeqNo}, in order. */
     static void addAll(ShardReader reader, long afterSeqNo, List<Slice> into) {
         for (Part part : ((PartsReader) reader).parts()) {
@@ -34,7 +34,7 @@ record Slice(Part part, int from, int to, long seqNo) implements RowValues {
         }
     }
 
-    static List<Slice> of(List<ShardReader> readers) {
+    public static List<Slice> of(List<ShardReader> readers) {
         List<Slice> slices = new ArrayList<>(4 * readers.size());
         readers.forEach(reader -> addAll(reader, -1, slices));
         return slices;

@@ -10,7 +10,7 @@ import io.cutline.shard.column.CodeSet;
 import io.cutline.shard.column.Coding;
 import io.cutline.shard.column.Dictionary;
 import io.cutline.shard.column.Places;
-import io.cutline.shard.slab.KeyIds;
+import io.cutline.shard.join.KeyIds;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -24,7 +24,7 @@ import java.util.stream.LongStream;
  * A list of values as codes. Keywords are looked up once for all the node's shards. Their dictionary may grow during the
  * scan, and then only its new entries are examined.
  */
-final class WantedCodes {
+public final class WantedCodes {
     /** The codes of the wanted values among the first {@code seen} entries of a dictionary. */
     private static final class Resolved {
         private final int seen;
@@ -94,12 +94,12 @@ final class WantedCodes {
         };
     }
 
-    int size() {
+    public int size() {
         return values.size();
     }
 
     /** Covers every column that was built before this call. The dictionary is null unless the values are text. */
-    CodeSet in(Dictionary dictionary) {
+    public CodeSet in(Dictionary dictionary) {
         if (dictionary == null) {
             return numbers;
         }
@@ -108,7 +108,7 @@ final class WantedCodes {
     }
 
     /** The values' ids, each once, in an array that must not be changed. For a list that keeps places they stand in those. */
-    int[] idsIn(KeyIds ids) {
+    public int[] idsIn(KeyIds ids) {
         if (ids.dictionary() != null && distinct) {
             return resolve(ids.dictionary()).byPlace;
         }
@@ -118,11 +118,11 @@ final class WantedCodes {
         return (values instanceof DoubleVector ? each.distinct() : each).toArray();
     }
 
-    boolean needsOneRowEach() {
+    public boolean needsOneRowEach() {
         return oneRowEach;
     }
 
-    boolean keepsPlaces() {
+    public boolean keepsPlaces() {
         return keepsPlaces;
     }
 

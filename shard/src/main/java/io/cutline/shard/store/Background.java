@@ -3,7 +3,7 @@ package io.cutline.shard.store;
 import java.time.Duration;
 
 /** Where a store's own work runs. A shard queues at most one flush, two merges, one weighing of its history, and a task for each reader that it closes. A projection queues one. */
-interface Background extends AutoCloseable {
+public interface Background extends AutoCloseable {
     void everySecond(Runnable task);
 
     void flush(Runnable task);

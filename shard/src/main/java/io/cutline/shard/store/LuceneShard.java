@@ -33,7 +33,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One replica of a shard. It decides when to flush and merge, and after any failure it refuses all further work. */
-final class LuceneShard implements Shard, LiveShard {
+public final class LuceneShard implements Shard, LiveShard {
     private static final Logger LOG = LoggerFactory.getLogger(LuceneShard.class);
     /** Two, so that small merges go on beside a long one. */
     private static final int MERGES_AT_ONCE = 2;
@@ -314,7 +314,7 @@ final class LuceneShard implements Shard, LiveShard {
     }
 
     /** Builds, in the background, the numberings and columns that were in use at the last commit, while there is room to spare. Called once. */
-    void warmUp() {
+    public void warmUp() {
         workshop.numberings().add(numberings);
         if (!writer.openedAt().warmSet().isEmpty()) {
             inBackground(workshop.background()::build, this::warm, () -> {});
@@ -323,7 +323,7 @@ final class LuceneShard implements Shard, LiveShard {
     }
 
     /** Builds the columns of its large segments in the background, unless it is already at that. */
-    void warmTo(List<WarmSet.Depth> depths, boolean first) {
+    public void warmTo(List<WarmSet.Depth> depths, boolean first) {
         if (!depths.isEmpty() && warmQueued.compareAndSet(false, true)) {
             cold = first;
             inBackground(
@@ -344,11 +344,11 @@ final class LuceneShard implements Shard, LiveShard {
     }
 
     /** Whether it has yet to build the columns that its large segments and its numberings had when it was last open. */
-    boolean isCold() {
+    public boolean isCold() {
         return cold || numberings.isCold();
     }
 
-    List<WarmSet.Depth> depthsScannedSince(long tick) {
+    public List<WarmSet.Depth> depthsScannedSince(long tick) {
         return WarmSet.depthsOf(state.segmentColumns(), tick);
     }
 

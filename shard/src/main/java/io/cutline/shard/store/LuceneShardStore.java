@@ -19,11 +19,8 @@ import io.cutline.shard.join.JoinIndices;
 import io.cutline.shard.memory.ReadAhead;
 import io.cutline.shard.numbering.EpochFiles;
 import io.cutline.shard.numbering.LocalNumberings;
-import io.cutline.shard.projection.Projections;
-import io.cutline.shard.projection.ShardFolder;
 import io.cutline.shard.scan.ColumnScanner;
 import io.cutline.shard.scan.ElementScanner;
-import io.cutline.shard.scan.IndexedJoins;
 import io.cutline.shard.scan.PinnedScanner;
 import java.io.Closeable;
 import java.io.IOException;
@@ -41,42 +38,39 @@ import org.apache.lucene.store.Directory;
 import org.apache.lucene.util.IOFunction;
 import org.apache.lucene.util.IOUtils;
 
-/** A node's shards, each a Lucene index behind an memtable. */
+/** A node's shards, each a Lucene index behind a memtable. */
 public final class LuceneShardStore implements ShardStore {
     private final SharedResources workshop;
     private final IOFunction<Path, Directory> disk;
     private final Background background;
-    private final Projections projections;
-    private final LargeIndices large;
+    private final JoinIndexProvider projections;
     private final AtomicBoolean maintaining = new AtomicBoolean();
     private final Set<LuceneShard> shards = ConcurrentHashMap.newKeySet();
     private final Map<UUID, Integer> maxTermsCounts = new ConcurrentHashMap<>();
 
-    /** A store with its own threads, and a pool of its own. */
+    /** A store with its own threads, a pool of its own, and no join indices. */
     public LuceneShardStore(LongSupplier nanoTime) {
         this(MemoryPool.of(NodeSettings.inForce()), nanoTime);
     }
 
+    /** A store without join indices, whose merges give way to nobody. */
     public LuceneShardStore(MemoryPool pool, LongSupplier nanoTime) {
-        this(ProjectionMode.inForce(), pool, nanoTime);
-    }
-
-    /** A store whose merges give way to nobody. */
-    public LuceneShardStore(ProjectionMode mode, MemoryPool pool, LongSupplier nanoTime) {
-        this(mode, pool, new CpuScheduler(1), nanoTime);
+        this(ProjectionMode.inForce(), JoinIndexProvider.NONE, pool, new CpuScheduler(1), nanoTime);
     }
 
     /** @param cpu whose queries its merges give way to */
-    public LuceneShardStore(ProjectionMode mode, MemoryPool pool, CpuScheduler cpu, LongSupplier nanoTime) {
-        this(mode, Limits.in(pool), nanoTime, new BackgroundThreads(cpu, nanoTime), LuceneShardStore::map);
-    }
-
-    LuceneShardStore(Limits limits, LongSupplier nanoTime, Background background, IOFunction<Path, Directory> disk) {
-        this(ProjectionMode.AUTO, limits, nanoTime, background, disk);
+    public LuceneShardStore(
+            ProjectionMode mode,
+            JoinIndexProvider.Factory joins,
+            MemoryPool pool,
+            CpuScheduler cpu,
+            LongSupplier nanoTime) {
+        this(mode, joins, Limits.in(pool), nanoTime, new BackgroundThreads(cpu, nanoTime), LuceneShardStore::map);
     }
 
     LuceneShardStore(
             ProjectionMode mode,
+            JoinIndexProvider.Factory joins,
             Limits limits,
             LongSupplier nanoTime,
             Background background,
@@ -97,16 +91,15 @@ public final class LuceneShardStore implements ShardStore {
                 new Turns(limits.pool()),
                 nanoTime,
                 background);
-        this.projections = new Projections(
+        this.projections = joins.create(new JoinIndexProvider.Host(
                 mode,
                 limits.manyRows(),
-                workshop.cache(),
+                cache,
                 limits.pool().child(MemoryUse.PROJECTIONS),
                 shards,
-                background::flush,
-                new Projections.Builders(background::whenIdle, background::build),
-                nanoTime);
-        large = new LargeIndices(projections, cache, limits.manyRows());
+                background,
+                this::checkTerms,
+                nanoTime));
         this.disk = disk;
         this.background = background;
         background.everySecond(this::tick);
@@ -118,7 +111,7 @@ public final class LuceneShardStore implements ShardStore {
 
     /** Keeps join indices in this folder, and takes them from there as their shards open. Call it before any does. */
     public void saveJoinIndicesIn(Path folder) throws IOException {
-        projections.saveIn(folder, background::merge);
+        projections.saveIn(folder);
     }
 
     /** For a node that is about to stop, once its shards have committed. It gives up at that time. */
@@ -140,7 +133,7 @@ public final class LuceneShardStore implements ShardStore {
                     workshop,
                     onFailure);
             register(shard);
-            projections.opened(new ShardFolder(shard, shard.maxSeqNo(), folder, shard::commit), shard::warmUp);
+            projections.opened(shard, folder);
             return shard;
         } catch (IOException | RuntimeException e) {
             IOUtils.closeWhileHandlingException(opened);
@@ -176,7 +169,8 @@ public final class LuceneShardStore implements ShardStore {
     }
 
     private Scanner scannerOfParts(UUID index, ScanSpec spec) {
-        return new ColumnScanner(spec, column -> workshop.cache().field(index, column), projections);
+        return projections.wrap(
+                new ColumnScanner(spec, column -> workshop.cache().field(index, column)));
     }
 
     @Override
@@ -188,7 +182,7 @@ public final class LuceneShardStore implements ShardStore {
 
     @Override
     public JoinIndices joinIndices() {
-        return new IndexedJoins(projections, large, workshop.cache(), this::checkTerms);
+        return projections.joinIndices();
     }
 
     ColumnCache columns() {
@@ -242,7 +236,7 @@ public final class LuceneShardStore implements ShardStore {
     private void tick() {
         forgetClosed();
         shards.forEach(LuceneShard::tick);
-        large.findAmong(shards);
+        projections.tick();
         workshop.cache().advance();
         workshop.pinnedReads().tick(background::build);
         if (maintaining.compareAndSet(false, true)) {

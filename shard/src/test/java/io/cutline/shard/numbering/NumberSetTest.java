@@ -53,7 +53,8 @@ class NumberSetTest {
                     .map(code -> Math.floorMod(code, map.length))
                     .toArray();
             NumberSet plain = NumberSet.of(EXTENT, numbers, codes);
-            var newest = new Spelling(EXTENT.name(), 5, new int[] {1, Spelling.NULL, 0, 2}, new byte[] {'a', 'b', 'c'});
+            var newest = new KeysByNumber(
+                    EXTENT.name(), 5, new int[] {1, KeysByNumber.NULL, 0, 2}, new byte[] {'a', 'b', 'c'});
             var sent = new NumberSet(EXTENT, plain.size(), plain.edgeBytes(), plain.codeBytes(), Optional.of(newest))
                     .withCodes(map);
 
@@ -112,7 +113,7 @@ class NumberSetTest {
     @Test
     void digestsNeverChange() {
         byte[] key = {'a', 'b'};
-        long digest = Spelling.digestAfter(Spelling.digestAfter(0, key, 0, 2), key, 0, Spelling.NULL);
-        assertThat(Spelling.digestAfter(digest, key, 0, 0)).isEqualTo(-3476827339815557531L);
+        long digest = KeysByNumber.digestAfter(KeysByNumber.digestAfter(0, key, 0, 2), key, 0, KeysByNumber.NULL);
+        assertThat(KeysByNumber.digestAfter(digest, key, 0, 0)).isEqualTo(-3476827339815557531L);
     }
 }

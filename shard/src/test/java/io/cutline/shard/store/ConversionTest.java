@@ -130,7 +130,7 @@ class ConversionTest {
         };
         ManualBackground background = new ManualBackground();
         try (var store =
-                new LuceneShardStore(OneShard.ROOMY, background::nanoTime, background, path -> filling(path, step))) {
+                TestStores.create(OneShard.ROOMY, background::nanoTime, background, path -> filling(path, step))) {
             OneShard.open(store, copy);
             idle(background);
         }

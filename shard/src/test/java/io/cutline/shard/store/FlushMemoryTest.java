@@ -112,7 +112,7 @@ class FlushMemoryTest {
     @Test
     void aWideDocumentTakesNoneOfTheThreadsThatFlushOthers() throws IOException {
         Limits roomy = new Limits(pool, 4 * MEMTABLE_BYTES, Duration.ofHours(1));
-        try (var other = new LuceneShardStore(roomy, background::nanoTime, background, LuceneShardStore::map)) {
+        try (var other = TestStores.create(roomy, background::nanoTime, background, LuceneShardStore::map)) {
             apply(OneShard.open(other, folder), words("d", 0, 400_000));
             assertThat(background.wideFlushes()).isEqualTo(1);
         }
@@ -258,7 +258,7 @@ class FlushMemoryTest {
     }
 
     private LuceneShardStore storeWith(Limits chosen) {
-        return new LuceneShardStore(
+        return TestStores.create(
                 chosen, background::nanoTime, background, path -> new FaultyDisk(path, this::beforeDiskWrite));
     }
 

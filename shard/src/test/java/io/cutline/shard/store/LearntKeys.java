@@ -2,10 +2,10 @@ package io.cutline.shard.store;
 
 import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
+import io.cutline.shard.numbering.KeysByNumber;
 import io.cutline.shard.numbering.KnownNumbers;
 import io.cutline.shard.numbering.NumberingName;
 import io.cutline.shard.numbering.Renumbering;
-import io.cutline.shard.numbering.Spelling;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -15,7 +15,7 @@ record LearntKeys(KnownNumbers known, List<Object> keys) {
         this(new KnownNumbers(name), new ArrayList<>());
     }
 
-    void add(Spelling spelling, Type type) {
+    void add(KeysByNumber spelling, Type type) {
         Vector spelt = spelling.toVector(type);
         for (int number = keys.size(); number < spelling.to(); number++) {
             keys.add(spelt.get(number - spelling.from()));

@@ -37,7 +37,7 @@ class MergesGiveWayTest {
     private final AtomicLong clock = new AtomicLong();
     private final Background background = new BackgroundThreads(cpu, clock::get);
     private final LuceneShardStore store =
-            new LuceneShardStore(OneShard.ROOMY, clock::get, background, LuceneShardStore::map);
+            TestStores.create(OneShard.ROOMY, clock::get, background, LuceneShardStore::map);
     private Shard shard;
 
     @BeforeEach

@@ -31,7 +31,7 @@ final class NumberedCopy implements AutoCloseable {
     NumberedCopy(Path folder, ShardStore.Settings settings, Limits limits, Queue<Write.Renumber> proposals)
             throws IOException {
         this.settings = settings;
-        store = new LuceneShardStore(
+        store = TestStores.create(
                 limits, background::nanoTime, background, path -> new FaultyDisk(path, this::maybeFail));
         numberings().proposeThrough((_, _, entry) -> {
             proposals.add(entry);

@@ -57,7 +57,7 @@ final class OneShard implements AutoCloseable {
     }
 
     private OneShard(Path folder, Limits limits, ShardStore.Settings settings, ProjectionMode mode) throws IOException {
-        store = new LuceneShardStore(
+        store = TestStores.create(
                 mode, limits, background::nanoTime, background, path -> new FaultyDisk(path, this::beforeDiskWrite));
         shard = store.open(folder, settings, failures::add);
     }

@@ -116,7 +116,7 @@ final class OriginBenchmark {
     }
 
     private final ManualBackground background = new ManualBackground();
-    private final LuceneShardStore store = new LuceneShardStore(
+    private final LuceneShardStore store = TestStores.create(
             new Limits(3L << 30, 1L << 30, 32 << 20, Duration.ofSeconds(60)),
             background::nanoTime,
             background,

@@ -58,8 +58,7 @@ final class PinBenchmark {
 
     private PinBenchmark(Path folder, long columnBytes) throws IOException {
         Limits limits = new Limits(columnBytes, 1L << 30, 256 << 20, Duration.ofDays(1));
-        store = new LuceneShardStore(
-                ProjectionMode.OFF, limits, background::nanoTime, background, LuceneShardStore::map);
+        store = TestStores.create(ProjectionMode.OFF, limits, background::nanoTime, background, LuceneShardStore::map);
         shard = OneShard.open(store, folder);
     }
 

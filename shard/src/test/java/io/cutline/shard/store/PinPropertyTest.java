@@ -210,7 +210,7 @@ class PinPropertyTest {
             long memtableBytes = 40_000L << random.nextInt(6);
             var limits = new Limits(
                     random.nextInt(6) == 0 ? 200_000 : 1 << 26, memtableBytes, memtableBytes, Duration.ofSeconds(20));
-            store = new LuceneShardStore(
+            store = TestStores.create(
                     limits,
                     background::nanoTime,
                     background,

@@ -222,7 +222,7 @@ class ShardLifeTest {
         Path mapped = folder.resolve("mapped");
         ManualBackground background = new ManualBackground();
         try (LuceneShardStore store =
-                new LuceneShardStore(OneShard.ROOMY, background::nanoTime, background, LuceneShardStore::map)) {
+                TestStores.create(OneShard.ROOMY, background::nanoTime, background, LuceneShardStore::map)) {
             Shard shard = OneShard.open(store, mapped);
             for (int i = 0; i < 60; i++) {
                 shard.apply(new Shard.Stamp(i, 1, 0), OneShard.MAPPING, List.of(OneShard.document("d" + i, i)));
@@ -333,7 +333,7 @@ class ShardLifeTest {
                 return super.openInput(name, context);
             }
         };
-        try (LuceneShardStore store = new LuceneShardStore(OneShard.ROOMY, background::nanoTime, background, disk)) {
+        try (LuceneShardStore store = TestStores.create(OneShard.ROOMY, background::nanoTime, background, disk)) {
             assertThat(OneShard.open(store, folder).count()).isEqualTo(10);
             assertThat(shared).containsExactly("_0.cfs");
         }

@@ -222,7 +222,7 @@ class ShardPropertyTest {
             long memtableBytes = 10_000L << random.nextInt(8);
             Limits limits =
                     new Limits(4_000L << (2 * random.nextInt(7)), memtableBytes, memtableBytes, Duration.ofSeconds(20));
-            store = new LuceneShardStore(
+            store = TestStores.create(
                     limits, background::nanoTime, background, path -> new FaultyDisk(path, this::maybeFail));
             open();
         }

@@ -57,7 +57,7 @@ final class StorageBenchmark {
 
     private void open() throws IOException {
         Limits limits = new Limits(2L << 30, 1L << 30, 256 << 20, Duration.ofDays(1));
-        store = new LuceneShardStore(limits, background::nanoTime, background, LuceneShardStore::map);
+        store = TestStores.create(limits, background::nanoTime, background, LuceneShardStore::map);
         shard = OneShard.open(store, folder);
     }
 

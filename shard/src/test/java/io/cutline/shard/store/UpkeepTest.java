@@ -34,7 +34,7 @@ class UpkeepTest {
         int step = 0;
         for (boolean hasFailed = true; hasFailed; ) {
             Path folder = root.resolve("step" + ++step);
-            try (var store = new LuceneShardStore(OneShard.ROOMY, background::nanoTime, background, this::disk);
+            try (var store = TestStores.create(OneShard.ROOMY, background::nanoTime, background, this::disk);
                     Shard shard = OneShard.open(store, folder)) {
                 put(shard, 1);
                 shard.commit();

@@ -1,7 +1,7 @@
 package io.cutline.snapshot.archive;
 
-import io.cutline.net.state.IndexTemplate;
-import io.cutline.net.state.SavedView;
+import io.cutline.metadata.IndexTemplate;
+import io.cutline.metadata.SavedView;
 import java.util.List;
 
 /** What a snapshot holds of the metadata, beside its indices. */

@@ -1,8 +1,8 @@
 package io.cutline.snapshot.archive;
 
 import io.cutline.core.data.Mapping;
-import io.cutline.net.state.AliasWrites;
-import io.cutline.net.state.IndexSettings;
+import io.cutline.metadata.AliasWrites;
+import io.cutline.metadata.IndexSettings;
 import io.cutline.shard.store.Rewind;
 import java.util.List;
 import java.util.Map;

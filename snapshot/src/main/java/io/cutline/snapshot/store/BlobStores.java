@@ -2,7 +2,7 @@ package io.cutline.snapshot.store;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import io.cutline.net.state.Repository;
+import io.cutline.metadata.Repository;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;

@@ -2,7 +2,7 @@ package io.cutline.snapshot.store;
 
 import io.cutline.core.ErrorCode;
 import io.cutline.core.settings.Kind;
-import io.cutline.net.state.Repository;
+import io.cutline.metadata.Repository;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.util.List;

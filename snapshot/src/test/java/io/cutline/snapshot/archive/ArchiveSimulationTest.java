@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Sets;
 import io.cutline.core.CutlineException;
 import io.cutline.core.data.Mapping;
-import io.cutline.net.state.IndexSettings;
+import io.cutline.metadata.IndexSettings;
 import io.cutline.snapshot.store.MemoryStore;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -3,7 +3,7 @@ package io.cutline.snapshot.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.cutline.net.state.Repository;
+import io.cutline.metadata.Repository;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
-import io.cutline.net.state.Repository;
+import io.cutline.metadata.Repository;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;

@@ -2,8 +2,8 @@ package io.cutline.sql.bind;
 
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Type;
-import io.cutline.net.state.IndexInfo;
-import io.cutline.net.state.SavedView;
+import io.cutline.metadata.IndexInfo;
+import io.cutline.metadata.SavedView;
 import io.cutline.plan.algebra.Node;
 import io.cutline.plan.algebra.SubqueryRisk;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.cutline.sql.catalog;
 
 import io.cutline.core.data.Column;
-import io.cutline.net.state.ClusterState;
+import io.cutline.metadata.ClusterState;
 import java.util.List;
 import java.util.Optional;
 

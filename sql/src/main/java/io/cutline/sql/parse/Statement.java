@@ -1,7 +1,7 @@
 package io.cutline.sql.parse;
 
 import io.cutline.core.data.Type;
-import io.cutline.net.state.AccessChange;
+import io.cutline.metadata.AccessChange;
 import io.cutline.sql.CopyFormat;
 import java.util.List;
 import java.util.Map;

@@ -5,10 +5,10 @@ import io.cutline.core.ErrorCode;
 import io.cutline.cut.Cut;
 import io.cutline.cut.CutLease;
 import io.cutline.cut.named.NamedLease;
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.CutIds;
-import io.cutline.net.state.IndexInfo;
-import io.cutline.net.state.NamedCut;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.CutIds;
+import io.cutline.metadata.IndexInfo;
+import io.cutline.metadata.NamedCut;
 import java.util.Comparator;
 import java.util.List;
 

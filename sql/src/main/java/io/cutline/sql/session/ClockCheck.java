@@ -2,7 +2,7 @@ package io.cutline.sql.session;
 
 import io.cutline.core.CutlineException;
 import io.cutline.cut.Cuts;
-import io.cutline.net.state.OtherClocks;
+import io.cutline.metadata.OtherClocks;
 import java.time.Duration;
 import java.util.function.Consumer;
 

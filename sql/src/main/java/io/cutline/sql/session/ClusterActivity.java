@@ -5,8 +5,8 @@ import io.cutline.core.access.Caller;
 import io.cutline.core.access.Rights;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Transport;
-import io.cutline.net.state.Catalog;
-import io.cutline.net.state.NodeInfo;
+import io.cutline.metadata.MetadataView;
+import io.cutline.metadata.NodeInfo;
 import io.cutline.plan.algebra.Lists;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -65,9 +65,9 @@ public final class ClusterActivity {
     private static final int MOST_LISTED = 4000;
 
     private final Transport transport;
-    private final Catalog catalog;
+    private final MetadataView catalog;
 
-    ClusterActivity(Transport transport, Catalog catalog, Activity own) {
+    ClusterActivity(Transport transport, MetadataView catalog, Activity own) {
         this.transport = transport;
         this.catalog = catalog;
         transport.serve(

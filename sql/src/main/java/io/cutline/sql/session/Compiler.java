@@ -11,9 +11,9 @@ import io.cutline.core.memory.Memory;
 import io.cutline.core.memory.MemoryAccount;
 import io.cutline.core.memory.PooledCache;
 import io.cutline.core.memory.Reservation;
-import io.cutline.net.state.Catalog;
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.SavedView;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.MetadataView;
+import io.cutline.metadata.SavedView;
 import io.cutline.sql.bind.Binder;
 import io.cutline.sql.catalog.BaseTables;
 import io.cutline.sql.parse.Statement;
@@ -48,7 +48,7 @@ final class Compiler {
         }
     }
 
-    private final Catalog catalog;
+    private final MetadataView catalog;
     private final HeldAliases held;
     private final BaseTables tables;
     private final Optional<Function<Collection<String>, CompletableFuture<BaseTables>>> withActivity;
@@ -56,7 +56,7 @@ final class Compiler {
     private final Planners planners;
     private final Supplier<Memory> accounts;
 
-    Compiler(Catalog catalog, ChildPool pool, Supplier<Memory> accounts) {
+    Compiler(MetadataView catalog, ChildPool pool, Supplier<Memory> accounts) {
         this.tables = BaseTables.NONE;
         this.held = new HeldAliases(catalog);
         this.withActivity = Optional.empty();
@@ -67,7 +67,7 @@ final class Compiler {
     }
 
     private Compiler(
-            Catalog catalog,
+            MetadataView catalog,
             HeldAliases held,
             BaseTables tables,
             Optional<Function<Collection<String>, CompletableFuture<BaseTables>>> withActivity,
@@ -82,7 +82,7 @@ final class Compiler {
     }
 
     /** The same cache and threads, with another view of the indices. */
-    Compiler over(Catalog view, HeldAliases own, NodeTables itsTables, ClusterActivity everywhere) {
+    Compiler over(MetadataView view, HeldAliases own, NodeTables itsTables, ClusterActivity everywhere) {
         return new Compiler(view, own, itsTables, Optional.of(names -> itsTables.asking(everywhere, names)), this);
     }
 

@@ -3,14 +3,14 @@ package io.cutline.sql.session;
 import com.google.common.collect.Maps;
 import io.cutline.core.CutlineException;
 import io.cutline.core.data.Mapping;
-import io.cutline.net.state.Catalog;
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.IndexInfo;
-import io.cutline.net.state.NamedCut;
-import io.cutline.net.state.OtherClocks;
-import io.cutline.net.state.SavedView;
-import io.cutline.net.state.SavedViews;
-import io.cutline.net.state.ViewChange;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.IndexInfo;
+import io.cutline.metadata.MetadataView;
+import io.cutline.metadata.NamedCut;
+import io.cutline.metadata.OtherClocks;
+import io.cutline.metadata.SavedView;
+import io.cutline.metadata.SavedViews;
+import io.cutline.metadata.ViewChange;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -24,8 +24,8 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** One session's view of the metadata. While its transaction holds a cut, the aliases, the views and the fields that it has read stay as they were. At a named cut, the aliases and the fields do. */
-final class HeldAliases implements Catalog {
-    private final Catalog current;
+final class HeldAliases implements MetadataView {
+    private final MetadataView current;
 
     /** Null unless they are held. */
     private volatile ClusterState held;
@@ -48,7 +48,7 @@ final class HeldAliases implements Catalog {
 
     private volatile List<ViewChange> uncommitted = List.of();
 
-    HeldAliases(Catalog current) {
+    HeldAliases(MetadataView current) {
         this.current = current;
     }
 

@@ -5,7 +5,7 @@ import io.cutline.core.rpc.Scheduler;
 import io.cutline.cut.Cut;
 import io.cutline.cut.CutLease;
 import io.cutline.cut.Cuts;
-import io.cutline.net.state.IndexInfo;
+import io.cutline.metadata.IndexInfo;
 import java.time.Duration;
 
 /** The cut of a REPEATABLE READ transaction, or one that was asked for by its id. Its lease ends when its holder and the statements have all let go. */

@@ -6,12 +6,12 @@ import io.cutline.core.ErrorCode;
 import io.cutline.core.access.Caller;
 import io.cutline.core.access.Right;
 import io.cutline.core.access.Rights;
-import io.cutline.net.state.Catalog;
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.IndexInfo;
-import io.cutline.net.state.NamedCut;
-import io.cutline.net.state.OtherClocks;
-import io.cutline.net.state.SavedViews;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.IndexInfo;
+import io.cutline.metadata.MetadataView;
+import io.cutline.metadata.NamedCut;
+import io.cutline.metadata.OtherClocks;
+import io.cutline.metadata.SavedViews;
 import io.cutline.sql.parse.Token;
 import java.time.Duration;
 import java.util.HashMap;
@@ -26,7 +26,7 @@ import java.util.stream.Stream;
  * The metadata without the indices that a caller may not read, and without the views of those. A plan runs only if all its indices are found here, so
  * this one filter covers new, cached and prepared statements, and what their errors say.
  */
-record ReadableCatalog(Catalog whole, Caller caller) implements Catalog {
+record ReadableCatalog(MetadataView whole, Caller caller) implements MetadataView {
     @Override
     public ClusterState state() {
         return readable(whole.state());
@@ -58,7 +58,7 @@ record ReadableCatalog(Catalog whole, Caller caller) implements Catalog {
     }
 
     /** The caller is told that a hidden index does not exist, but the audit log is told that it was denied. */
-    static void auditHidden(Catalog catalog, RuntimeException failure, List<Token> statement) {
+    static void auditHidden(MetadataView catalog, RuntimeException failure, List<Token> statement) {
         if (CutlineException.of(failure).code() == ErrorCode.INDEX_NOT_FOUND
                 && catalog instanceof ReadableCatalog readable) {
             readable.auditHidden(statement);

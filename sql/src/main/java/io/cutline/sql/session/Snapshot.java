@@ -2,7 +2,7 @@ package io.cutline.sql.session;
 
 import io.cutline.cut.Cut;
 import io.cutline.cut.CutLease;
-import io.cutline.net.state.IndexInfo;
+import io.cutline.metadata.IndexInfo;
 import io.cutline.sql.CutReport;
 import java.util.List;
 import java.util.Map;

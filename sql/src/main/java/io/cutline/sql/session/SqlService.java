@@ -7,7 +7,7 @@ import io.cutline.core.rpc.Transport;
 import io.cutline.core.settings.NodeSetting;
 import io.cutline.cut.Cuts;
 import io.cutline.exec.Engine;
-import io.cutline.net.state.Catalog;
+import io.cutline.metadata.MetadataView;
 import io.cutline.sql.Accounts;
 import io.cutline.sql.Session;
 import io.cutline.sql.Sessions;
@@ -22,7 +22,7 @@ import java.util.function.BooleanSupplier;
 public final class SqlService implements Sessions {
     /** What a node's sessions share, as one caller may see it. */
     record Host(
-            Catalog catalog,
+            MetadataView catalog,
             HeldAliases aliases,
             Cuts cuts,
             Engine engine,
@@ -36,7 +36,7 @@ public final class SqlService implements Sessions {
             Caller caller) {
         Host seenBy(Caller other) {
             HeldAliases own = new HeldAliases(catalog);
-            Catalog readable = new ReadableCatalog(own, other);
+            MetadataView readable = new ReadableCatalog(own, other);
             return new Host(
                     readable,
                     own,
@@ -60,7 +60,12 @@ public final class SqlService implements Sessions {
     private final Host host;
 
     public SqlService(
-            Catalog catalog, Cuts cuts, Engine engine, Transport transport, Scheduler scheduler, InstantSource clock) {
+            MetadataView catalog,
+            Cuts cuts,
+            Engine engine,
+            Transport transport,
+            Scheduler scheduler,
+            InstantSource clock) {
         Activity activity = new Activity(scheduler::nanoTime, clock);
         this.host = new Host(
                 catalog,

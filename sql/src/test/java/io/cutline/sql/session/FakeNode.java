@@ -21,17 +21,16 @@ import io.cutline.exec.Engine;
 import io.cutline.exec.Execution;
 import io.cutline.exec.admission.Admission;
 import io.cutline.exec.admission.ColdStart;
-import io.cutline.net.state.AliasWrites;
-import io.cutline.net.state.Catalog;
-import io.cutline.net.state.ClusterState;
-import io.cutline.net.state.IndexInfo;
-import io.cutline.net.state.IndexSettings;
-import io.cutline.net.state.NamedCut;
-import io.cutline.net.state.OtherClocks;
-import io.cutline.net.state.SavedViews;
-import io.cutline.net.state.ViewChange;
+import io.cutline.metadata.AliasWrites;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.IndexInfo;
+import io.cutline.metadata.IndexSettings;
+import io.cutline.metadata.MetadataView;
+import io.cutline.metadata.NamedCut;
+import io.cutline.metadata.OtherClocks;
+import io.cutline.metadata.SavedViews;
+import io.cutline.metadata.ViewChange;
 import io.cutline.plan.algebra.Lists;
-import io.cutline.shard.slab.Wanted;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
 import java.time.Instant;
@@ -54,7 +53,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
 /** What a session stands on: a catalog, cuts and timers that the test moves, and an engine that runs nothing. */
-final class FakeNode implements Catalog, Cuts, Engine, Transport, Scheduler {
+final class FakeNode implements MetadataView, Cuts, Engine, Transport, Scheduler {
     final List<Engine.Query> queries = new CopyOnWriteArrayList<>();
     final List<Wanted> wanted = new CopyOnWriteArrayList<>();
     /** Gets an element each time that a session begins to wait, for a cut or for rows. */

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutline.core.access.Caller;
-import io.cutline.net.state.IndexInfo;
-import io.cutline.net.state.Restoring;
+import io.cutline.metadata.IndexInfo;
+import io.cutline.metadata.Restoring;
 import io.cutline.sql.Session;
 import java.util.List;
 import java.util.Map;

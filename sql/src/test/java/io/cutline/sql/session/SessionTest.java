@@ -11,7 +11,7 @@ import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
 import io.cutline.cut.Cuts;
 import io.cutline.exec.admission.Ticket;
-import io.cutline.net.state.NodeInfo;
+import io.cutline.metadata.NodeInfo;
 import io.cutline.sql.Prepared;
 import io.cutline.sql.Result;
 import io.cutline.sql.Session;

@@ -32,7 +32,7 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "import",
         description = {
-            "Copies an index from a running OpenSearch, while writers write to both. See docs/migrating.md.",
+            "Copies an index from a running OpenSearch, while writers write to both. See docs/guides/migrating.md.",
             "If it stops, run it again. Exits with 1 if any document was rejected, or differs."
         })
 public final class ImportCommand implements Callable<Integer> {

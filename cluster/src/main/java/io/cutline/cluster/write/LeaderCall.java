@@ -1,0 +1,319 @@
+package io.cutline.cluster.write;
+
+import io.cutline.cluster.data.GroupCalls;
+import io.cutline.cluster.data.GroupCalls.Reply;
+import io.cutline.cluster.write.LeaderCache.Leader;
+import io.cutline.core.CutlineException;
+import io.cutline.core.ErrorCode;
+import io.cutline.core.rpc.AwakeClock;
+import io.cutline.core.rpc.Scheduler;
+import io.cutline.metadata.GroupInfo;
+import io.cutline.metadata.IndexInfo;
+import io.cutline.metadata.LeaderTime;
+import io.cutline.metadata.MetadataView;
+import io.cutline.net.relay.Relays;
+import io.cutline.shard.Write;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * Brings one operation to its group's leader, through any failover.
+ *
+ * <p>Sending a write again is safe. Each attempt names one term, a leader takes an id once in its term, and a later
+ * leader has applied all that earlier terms ever will, so it knows whether the write took effect. Each attempt expires before
+ * the call gives up for want of an answer, so a write that has failed is logged before any that is sent afterwards, or never.
+ */
+public final class LeaderCall {
+    private static final Duration GIVE_UP_AFTER = Duration.ofSeconds(20);
+    private static final Duration MAX_RETRY_PAUSE = Duration.ofMillis(50);
+    /** How much longer than usual an attempt may take to arrive. One that has waited in a broken link may have lost its client. */
+    private static final Duration MOST_DELAY = Duration.ofSeconds(2);
+
+    /** Over a narrow link, a large request has no time to be sent twice. */
+    private static final long NANOS_PER_BYTE = 2000;
+
+    /** How often to look for a new leader while the old one, which may be paused or cut off, has not answered. */
+    private static final Duration WATCH_EVERY = Duration.ofMillis(200);
+
+    /** Among small nodes a write takes longer, and each poll costs more. */
+    private static final Duration WATCH_SPARINGLY_EVERY = Duration.ofMillis(500);
+
+    /** What all calls from one node share. */
+    public record Context(Relays relays, Scheduler scheduler, MetadataView catalog, LeaderCache leaders) {}
+
+    /** When an attempt expires, and a reading of this node's {@link AwakeClock} by which it has. */
+    private record Expiry(LeaderTime time, long awakeNanos) {
+        /** @param said a leader's latest word. A later leader has applied all that earlier terms ever will */
+        boolean hasCome(long nowNanos, Optional<LeaderTime> said) {
+            return nowNanos - awakeNanos >= 0
+                    || said.filter(its -> its.leadership() >= time.leadership() && !its.isBefore(time))
+                            .isPresent();
+        }
+    }
+
+    private final Context context;
+    private final IndexInfo index;
+    private final GroupInfo group;
+    private final Supplier<CompletableFuture<GroupCalls.Operation>> afterWait;
+    private final CompletableFuture<GroupCalls.Result> result = new CompletableFuture<>();
+    private final long deadlineNanos;
+    private GroupCalls.Operation operation;
+    /** The index's, at the last attempt. */
+    private int epoch;
+
+    private boolean hasWaited;
+    private long slowestReplyNanos;
+    private Duration retryPause = Duration.ofMillis(2);
+    private String lastProblem = "it has no leader";
+
+    /** Present once an attempt has gone unanswered, and so may take effect: its {@code afterIndex}. */
+    private OptionalLong unansweredAfter = OptionalLong.empty();
+
+    /** Of each such attempt of a write. */
+    private final Set<Expiry> unanswered = new HashSet<>();
+
+    private LeaderCall(
+            Context context,
+            IndexInfo index,
+            GroupInfo group,
+            GroupCalls.Operation operation,
+            Supplier<CompletableFuture<GroupCalls.Operation>> afterWait) {
+        this.afterWait = afterWait;
+        this.context = context;
+        this.index = index;
+        this.epoch = index.epoch();
+        this.group = group;
+        this.operation = operation;
+        this.deadlineNanos = context.scheduler().nanoTime() + GIVE_UP_AFTER.toNanos();
+    }
+
+    /** Fails with a 4xx code only if nothing was applied. */
+    public static CompletableFuture<GroupCalls.Result> start(
+            Context context, IndexInfo index, GroupInfo group, GroupCalls.Operation operation) {
+        return start(context, index, group, operation, () -> CompletableFuture.completedFuture(operation));
+    }
+
+    /** @param afterWait gives what is still wanted of the operation, or fails the call */
+    public static CompletableFuture<GroupCalls.Result> start(
+            Context context,
+            IndexInfo index,
+            GroupInfo group,
+            GroupCalls.Operation operation,
+            Supplier<CompletableFuture<GroupCalls.Operation>> afterWait) {
+        LeaderCall call = new LeaderCall(context, index, group, operation, afterWait);
+        context.scheduler().execute(call::attempt);
+        return call.result;
+    }
+
+    private void attempt() {
+        Optional<Leader> leader = context.leaders().of(group.id());
+        Optional<GroupInfo> placement = placement();
+        if (placement.isEmpty()) {
+            // Never "no such index": the client's name may mean another by now, or a template may make one.
+            giveUp("its index was deleted or replaced, or the group has started empty");
+        } else if (!outlastsAcceptedLosses(placement.get())) {
+            giveUp("a loss of writes was accepted meanwhile");
+        } else if (context.catalog()
+                .state()
+                .index(index.name())
+                .filter(IndexInfo::lostWrites)
+                .isPresent()) {
+            giveUp(index.describeLoss());
+        } else if (timeLeft().isNegative()) {
+            giveUpOnceExpired();
+        } else if (operation instanceof GroupCalls.Operation.Apply
+                && context.catalog().state().awaitsSecondReplica(index, placement.get())) {
+            retry("it has one replica so far, and takes writes when it has two. Drain any node that is gone for good");
+        } else if (leader.isPresent()) {
+            send(leader.get());
+        } else {
+            retry(lastProblem);
+        }
+    }
+
+    private void send(Leader leader) {
+        if (!hasWaited) {
+            hasWaited = true;
+            sendNow(leader);
+            return;
+        }
+        afterWait
+                .get()
+                .whenCompleteAsync(
+                        (wanted, failure) -> {
+                            if (failure != null) {
+                                result.completeExceptionally(CutlineException.of(failure));
+                            } else if (timeLeft().isNegative()) {
+                                giveUpOnceExpired();
+                            } else {
+                                operation = wanted;
+                                sendNow(leader);
+                            }
+                        },
+                        context.scheduler());
+    }
+
+    private void sendNow(Leader leader) {
+        long afterIndex = unansweredAfter.orElse(leader.appliedIndex());
+        long sentNanos = context.scheduler().nanoTime();
+        long staleNanos = sentNanos
+                + MOST_DELAY.toNanos()
+                + (operation instanceof GroupCalls.Operation.Apply apply ? apply.bytes() * NANOS_PER_BYTE : 0)
+                + 2 * Math.max(slowestReplyNanos, context.leaders().replyNanos(leader.node()));
+        AwakeClock awake = context.leaders().awakeClock();
+        long endNanos = awake.at(deadlineNanos);
+        GroupCalls.Request request = new GroupCalls.Request(
+                group.id(),
+                leader.term(),
+                afterIndex,
+                operation,
+                leader.time().map(time -> time.passedBy(endNanos)),
+                leader.time().map(time -> time.likelyAt(awake.at(staleNanos))));
+        CompletableFuture<Reply> call = context.relays().call(leader.node(), GroupCalls.REQUEST, request, timeLeft());
+        watch(leader, call);
+        Runnable stopWaiting = context.leaders().whenSucceeded(group.id(), leader, () -> call.cancel(false));
+        call.whenCompleteAsync(
+                (reply, failure) -> {
+                    stopWaiting.run();
+                    if (failure == null) {
+                        long tookNanos = context.scheduler().nanoTime() - sentNanos;
+                        boolean mayHaveBeenLate = tookNanos > slowestReplyNanos + MOST_DELAY.toNanos() / 2;
+                        slowestReplyNanos = Math.max(slowestReplyNanos, tookNanos);
+                        context.leaders().replied(leader.node(), tookNanos);
+                        onReply(leader, reply, mayHaveBeenLate);
+                    } else {
+                        unansweredAfter = OptionalLong.of(afterIndex);
+                        request.expires()
+                                .filter(_ -> operation instanceof GroupCalls.Operation.Apply)
+                                .ifPresent(time -> unanswered.add(new Expiry(time, endNanos)));
+                        context.leaders().doubt(group.id(), leader);
+                        retry(CutlineException.of(failure).getMessage());
+                    }
+                },
+                context.scheduler());
+    }
+
+    private void watch(Leader leader, CompletableFuture<Reply> call) {
+        Duration pause = context.leaders().timings().areSparing() ? WATCH_SPARINGLY_EVERY : WATCH_EVERY;
+        Scheduler.Timer timer = context.scheduler().schedule(pause, () -> {
+            placement().ifPresent(placed -> context.leaders().check(placed, leader));
+            watch(leader, call);
+        });
+        call.whenComplete((_, _) -> timer.cancel());
+    }
+
+    private void onReply(Leader leader, Reply reply, boolean mayHaveBeenLate) {
+        switch (reply) {
+            case Reply.Done done -> {
+                context.leaders().answered(group.id(), leader, done);
+                result.complete(done.result());
+            }
+            // It may still lead, and over so slow a link no poll would find it again.
+            case Reply.NotLeader _ when mayHaveBeenLate -> retry("its leader is slow to answer");
+            case Reply.NotLeader _ -> {
+                context.leaders().doubt(group.id(), leader);
+                retry("it has no leader");
+            }
+            case Reply.Fenced(String reason) -> {
+                context.leaders().doubt(group.id(), leader);
+                // Each attempt sends the whole operation, and a fence may stand for long.
+                retryPause = WATCH_EVERY;
+                retry(reason);
+            }
+            case Reply.Forgotten(long appliedIndex)
+            when unansweredAfter.isEmpty() -> send(leader.havingApplied(appliedIndex));
+            case Reply.Forgotten _ ->
+                giveUp("its leader changed, and the new one cannot tell whether the write was applied");
+            case Reply.Refused(ErrorCode code, String reason)
+            when unansweredAfter.isEmpty() -> result.completeExceptionally(code.error(reason));
+            // An earlier attempt may yet arrive, so the client must not hear "not applied".
+            case Reply.Refused refused -> retry(refused.reason());
+        }
+    }
+
+    private void retry(String problem) {
+        lastProblem = problem;
+        hasWaited = true;
+        placement().ifPresent(context.leaders()::poll);
+        context.scheduler().schedule(retryPause, this::attempt);
+        retryPause = Collections.min(List.of(retryPause.multipliedBy(2), MAX_RETRY_PAUSE));
+    }
+
+    /** A leap of the clock brings the deadline early. If it was a pause, the leader soon says that the time has really passed. */
+    private void giveUpOnceExpired() {
+        Optional<LeaderTime> said =
+                context.leaders().of(group.id()).flatMap(Leader::time).map(LeaderTime.Heard::said);
+        long nowNanos = context.leaders().awakeClock().nanoTime();
+        if (unanswered.stream().allMatch(expiry -> expiry.hasCome(nowNanos, said))) {
+            giveUp(lastProblem);
+        } else {
+            retry(lastProblem);
+        }
+    }
+
+    private void giveUp(String problem) {
+        result.completeExceptionally(ErrorCode.UNAVAILABLE.error(
+                "the group of shards ",
+                group.firstShard(),
+                " to ",
+                group.firstShard() + group.shardCount() - 1,
+                " of index [",
+                index.name(),
+                "] is unavailable: ",
+                problem));
+    }
+
+    /** The group as the newest metadata has it, since its replicas may move during the call. */
+    private Optional<GroupInfo> placement() {
+        return context.catalog()
+                .state()
+                .index(index.name())
+                .filter(now -> now.uuid().equals(index.uuid()))
+                .map(now -> now.groupOf(group.firstShard()))
+                .filter(now -> now.id().equals(group.id()));
+    }
+
+    /** An accepted loss voids the index's sequence numbers. A group that it has rescued may not know what it had applied. */
+    private boolean outlastsAcceptedLosses(GroupInfo placed) {
+        int before = epoch;
+        epoch = context.catalog()
+                .state()
+                .index(index.name())
+                .map(IndexInfo::epoch)
+                .orElse(before);
+        return epoch == before
+                || switch (operation) {
+                    case GroupCalls.Operation.Get _, GroupCalls.Operation.Count _, GroupCalls.Operation.GetMapping _ ->
+                        true;
+                    case GroupCalls.Operation.ListPins _, GroupCalls.Operation.ListTombstones _ -> false;
+                    case GroupCalls.Operation.Apply apply ->
+                        (unansweredAfter.isEmpty()
+                                        || placed.rescue().number()
+                                                == group.rescue().number())
+                                && apply.shards().stream()
+                                        .flatMap(shard -> shard.writes().stream())
+                                        .noneMatch(LeaderCall::restsOnANumber);
+                };
+    }
+
+    /** A condition that names a term is safe, since the term jumps at an accepted loss. */
+    private static boolean restsOnANumber(Write write) {
+        return write instanceof Write.Pinning
+                || write instanceof Write.Renumber
+                || (write instanceof Write.Delete delete
+                        && delete.expected()
+                                .filter(its -> its.term() == Write.Expected.ANY_TERM)
+                                .isPresent());
+    }
+
+    private Duration timeLeft() {
+        return Duration.ofNanos(deadlineNanos - context.scheduler().nanoTime());
+    }
+}

@@ -1,0 +1,139 @@
+package io.cutline.joinindex.build;
+
+import io.cutline.shard.column.ColumnCache;
+import io.cutline.shard.column.SharedField;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+
+/**
+ * Gives a node's join indices the memory that other projections and cached columns have. Those are mostly what joins leave behind
+ * while they wait for their index. Thread-safe.
+ *
+ * @param plain a live view, like the others
+ */
+record Precedence(
+        Workshop workshop,
+        Collection<ProjectionDemand> plain,
+        Collection<ProjectionDemand> joined,
+        Collection<KeyTranslator> learners) {
+    /** A projection that takes less than one part in this many of a pool is not worth dropping for its room. */
+    private static final int EVICTED_SHARE = 64;
+
+    private static final int HEAP_SHARE = 3;
+    static final int TICKS_WITHOUT_HEAP = 60;
+
+    /** Drops the largest projection that is idle or, for a join index, that has no origin. False if there is none worth dropping. */
+    boolean evict(boolean forJoin) {
+        Optional<ProjectionDemand> largest = Stream.concat(plain.stream(), joined.stream())
+                .filter(demand ->
+                        demand.idleTicks() > ProjectionDemand.TICKS_UNTIL_IDLE || (forJoin && demand.learner == null))
+                .filter(demand -> demand.keeper.offHeapBytes() > workshop.pool().limitBytes() / EVICTED_SHARE)
+                .max(Comparator.comparingLong(demand -> demand.keeper.offHeapBytes()));
+        largest.ifPresent(Precedence::evict);
+        return largest.isPresent();
+    }
+
+    private static void evict(ProjectionDemand demand) {
+        demand.keeper.rest(ProjectionDemand.TICKS_UNTIL_IDLE);
+        demand.drop();
+    }
+
+    /** Makes room on the heap for a learner's next keys, as far as other fields' dictionaries and other projections have it. */
+    void makeRoomFor(KeyTranslator learner) {
+        ColumnCache cache = workshop.cache();
+        BooleanSupplier lacking =
+                () -> cache.areDictionariesShort() || !learner.ids().hasRoomToGrow();
+        while (lacking.getAsBoolean()) {
+            Optional<SharedField> emptied = cache.replaceLargestDictionary(field -> !isJoined(field));
+            List<ProjectionDemand> holders = plain.stream()
+                    .filter(demand -> emptied.isPresent()
+                            ? demand.reads(emptied.get())
+                            : demand.keeper
+                                            .projection()
+                                            .map(Projection::heapBytes)
+                                            .orElse(0L)
+                                    > cache.budgetBytes() / EVICTED_SHARE)
+                    .toList();
+            holders.forEach(Precedence::evict);
+            if (emptied.isEmpty()) {
+                return;
+            }
+        }
+    }
+
+    /** Whether it has a key by which joins go by numbers, on either side. */
+    private boolean servesDeclinedJoins(ProjectionDemand demand) {
+        return Stream.concat(Stream.of(demand.key), demand.wanted.fields().stream())
+                .anyMatch(field -> workshop.cache().isNumbered(demand.index, field.column())
+                        || joined.stream()
+                                .anyMatch(index -> index.key.equals(field)
+                                        && index.keeper.projection().isPresent()));
+    }
+
+    private boolean isJoined(SharedField field) {
+        return learners.stream().anyMatch(learner -> learner.field().equals(field) && !learner.isFull())
+                || joined.stream().anyMatch(demand -> demand.reads(field) && !demand.learner.isFull());
+    }
+
+    /** No query can take their heap back. So all but the large join indices share a part of it, and beyond that the idlest go. Says whether a join index did. */
+    boolean boundHeap() {
+        record Held(ProjectionDemand demand, long idleTicks, long bytes) {}
+        List<Held> all = Stream.concat(joined.stream().filter(index -> !index.isLarge()), plain.stream())
+                .map(demand -> new Held(demand, demand.idleTicks(), demand.heapBytes()))
+                .filter(held -> held.bytes() > 0)
+                .sorted(Comparator.comparingLong(Held::idleTicks))
+                .toList();
+        long bytes = 0;
+        boolean crowded = false;
+        for (Held held : all) {
+            if (bytes == 0 || bytes + held.bytes() <= workshop.cache().budgetBytes() / HEAP_SHARE) {
+                bytes += held.bytes();
+            } else if (held.demand().learner == null) {
+                held.demand().keeper.rest(TICKS_WITHOUT_HEAP);
+                held.demand().drop();
+            } else {
+                held.demand().forget();
+                learners.remove(held.demand().learner);
+                held.demand().key.learntAt(workshop.tick(), 0);
+                crowded = true;
+            }
+        }
+        workshop.cache()
+                .leaveOffHeap(joined.stream()
+                        .filter(ProjectionDemand::isLarge)
+                        .mapToLong(
+                                index -> index.isPending() ? workshop.pool().limitBytes() : index.keeper.bytesToCome())
+                        .sum());
+        if (workshop.cache().noteJoinIndices(joined.stream().anyMatch(ProjectionDemand::isLarge))) {
+            workshop.cache().replaceLargestDictionary(field -> !isJoined(field));
+        }
+        return crowded;
+    }
+
+    /** About once a second. */
+    void maintain() {
+        learners.stream()
+                .filter(learner -> !learner.isFull() && learner.ids().dictionary() != null)
+                .forEach(this::makeRoomFor);
+        boolean expected = workshop.cache().expectsJoinIndex()
+                || joined.stream().anyMatch(index -> index.isLarge() && index.isPending());
+        // Joins ask for these only while they lack their index, which needs the cores and the memory.
+        plain.stream()
+                .filter(demand -> demand.isLarge()
+                        && demand.keeper.projection().isEmpty()
+                        && (expected || servesDeclinedJoins(demand)))
+                .forEach(ProjectionDemand::forget);
+        for (ProjectionDemand index : joined) {
+            index.takeTickOfTakeover().ifPresent(tick -> {
+                plain.stream()
+                        .filter(demand -> demand.idleTicks() > workshop.tick() - tick)
+                        .forEach(ProjectionDemand::forget);
+                workshop.cache().dropUnusedSince(tick);
+            });
+        }
+    }
+}

@@ -1,0 +1,39 @@
+package io.cutline.joinindex.build;
+
+import io.cutline.joinindex.slab.Homes;
+import io.cutline.joinindex.slab.Sight;
+import io.cutline.joinindex.slab.Slabs;
+import io.cutline.joinindex.slab.Sought;
+import io.cutline.joinindex.slab.Stored;
+import io.cutline.shard.ShardReader;
+import io.cutline.shard.column.SharedField;
+import io.cutline.shard.join.KeyIds;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What a projection has for a scan. Its memory is not freed until this is closed, once. Any thread may read it.
+ *
+ * @param sight the numbers of the readers whose rows it has
+ * @param members the member for each of those, in turn
+ * @param others the rest of the readers
+ * @param columns how it holds each field that the scan needs
+ */
+public record ProjectedRows(
+        Slabs.Held slabs,
+        Sight sight,
+        List<Integer> members,
+        List<ShardReader> others,
+        Map<SharedField, Stored> columns,
+        KeyIds ids)
+        implements AutoCloseable {
+    /** Says what a scan wants of a projection. It is called once that has the readers' writes, and again if homes have moved meanwhile. */
+    public interface Search {
+        Sought in(Homes homes, KeyIds ids);
+    }
+
+    @Override
+    public void close() {
+        slabs.close();
+    }
+}

@@ -1,0 +1,430 @@
+package io.cutline.joinindex.build;
+
+import io.cutline.core.cpu.CpuScheduler;
+import io.cutline.core.data.Batch;
+import io.cutline.core.data.Column;
+import io.cutline.core.data.Vector;
+import io.cutline.core.memory.ChildPool;
+import io.cutline.joinindex.slab.LearntNumbers;
+import io.cutline.shard.ProjectionMode;
+import io.cutline.shard.Scanner;
+import io.cutline.shard.ShardReader;
+import io.cutline.shard.column.ColumnCache;
+import io.cutline.shard.column.SharedField;
+import io.cutline.shard.join.IndexJoin;
+import io.cutline.shard.join.JoinIndices;
+import io.cutline.shard.join.KeyIds;
+import io.cutline.shard.join.NumberSource;
+import io.cutline.shard.join.Origin;
+import io.cutline.shard.join.ProjectionState;
+import io.cutline.shard.join.WarmHints;
+import io.cutline.shard.numbering.Extent;
+import io.cutline.shard.numbering.NumberSet;
+import io.cutline.shard.part.LiveShard;
+import io.cutline.shard.part.PartsReader;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiPredicate;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * A node's projections: one for each field that scans look up by, or for each origin that joins by it. Scans say which they would use,
+ * and the background builds those that are asked for often, and a join index as soon as it is. Thread-safe.
+ */
+public final class Projections implements AutoCloseable {
+    private static final int MOST_KEYS = 1024;
+
+    /**
+     * Where builds run.
+     *
+     * @param slow for one of {@code manyRows} or more that still serves: as tasks of the {@link CpuScheduler}, at its lowest priority
+     * @param quick for the rest, which must not wait for idle cores. A node that is busy for lack of one would have none for long
+     */
+    public record Builders(Executor slow, Executor quick) {}
+
+    /** One of this node's fields, and the origin whose numbers it is joined by. */
+    private record Joint(SharedField field, Origin origin) {}
+
+    private final Workshop workshop;
+    private final Precedence precedence;
+    private final Map<SharedField, ProjectionDemand> plain = new ConcurrentHashMap<>();
+    private final Map<Joint, ProjectionDemand> joined = new ConcurrentHashMap<>();
+    private final Map<Joint, KeyTranslator> learners = new ConcurrentHashMap<>();
+    private final Semaphore plainBuilder = new Semaphore(1);
+    private final Semaphore joinBuilder = new Semaphore(1);
+    private final LongAdder scansServed = new LongAdder();
+    private volatile NumberSource source;
+    private volatile Optional<SavedJoins> saved = Optional.empty();
+    private volatile boolean closed;
+
+    /** Until then no further join index is begun, unless it is large. */
+    private volatile long crowdedUntilTick;
+
+    private long learntBytes;
+
+    /** The parameters are a {@link Workshop}'s. */
+    public Projections(
+            ProjectionMode mode,
+            int manyRows,
+            ColumnCache cache,
+            ChildPool pool,
+            Collection<? extends LiveShard> shards,
+            Executor helper,
+            Builders builders,
+            LongSupplier nanoTime) {
+        workshop = new Workshop(mode, manyRows, cache, pool, shards, helper, builders, nanoTime);
+        precedence = new Precedence(workshop, plain.values(), joined.values(), learners.values());
+    }
+
+    public ProjectionMode mode() {
+        return workshop.mode();
+    }
+
+    /** What a projection has of a list of keys, for readers of any of the node's shards of one index. */
+    public Optional<ProjectedRows> read(List<ShardReader> readers, Need need, ProjectedRows.Search search) {
+        return counted(demand(readers, need).flatMap(demand -> {
+            if (asks(need)) {
+                demand.ask(need, List.of(), 1);
+            }
+            return demand.read(readers, need.fields(), search);
+        }));
+    }
+
+    private Optional<ProjectedRows> counted(Optional<ProjectedRows> found) {
+        found.ifPresent(_ -> scansServed.increment());
+        return found;
+    }
+
+    /** How {@link #read} would most likely share its work among shards now. */
+    public Scanner.Sharing sharing(List<ShardReader> readers, Need need) {
+        return demand(readers, need)
+                .map(demand -> demand.sharing(readers, need))
+                .orElse(Scanner.Sharing.NONE);
+    }
+
+    /** A join index serves lists of its keys too. A projection that they had before serves on until it is built. */
+    private Optional<ProjectionDemand> demand(List<ShardReader> readers, Need need) {
+        if (isRestoring(indexOf(readers))) {
+            return Optional.empty();
+        }
+        ProjectionDemand own = plain.get(need.key());
+        Optional<ProjectionDemand> index = joinIndexBy(need.key());
+        if (index.isPresent() && (own == null || own.keeper.projection().isEmpty())) {
+            return index;
+        }
+        if (asks(need)) {
+            index.ifPresent(later -> later.ask(need, List.of(), 0));
+            if (own == null && plain.size() < MOST_KEYS && !closed) {
+                own = plain.computeIfAbsent(
+                        need.key(),
+                        key -> new ProjectionDemand(
+                                workshop, indexOf(readers), key, null, plainBuilder, () -> precedence.evict(false)));
+            }
+        }
+        return Optional.ofNullable(own);
+    }
+
+    /** How many keys a join index by this field knows. Empty if none has been built. */
+    public OptionalInt knownKeys(SharedField key) {
+        return joinIndexBy(key).flatMap(demand -> demand.keeper.projection()).stream()
+                .mapToInt(kept -> kept.ids().size())
+                .findAny();
+    }
+
+    /** One that has been built, or that nothing is known to stand in the way of. */
+    private Optional<ProjectionDemand> joinIndexBy(SharedField key) {
+        for (ProjectionDemand demand : joined.values()) {
+            if (demand.key.equals(key) && (demand.keeper.projection().isPresent() || demand.isPending())) {
+                return Optional.of(demand);
+            }
+        }
+        return Optional.empty();
+    }
+
+    private static UUID indexOf(List<ShardReader> readers) {
+        return ((PartsReader) readers.getFirst()).source().settings().index();
+    }
+
+    private boolean asks(Need need) {
+        return mode().isForced() || (mode() == ProjectionMode.AUTO && need.repaysBuilding());
+    }
+
+    /**
+     * Keeps join indices in this folder from now on. Call it before any shard opens.
+     *
+     * @param saver runs work that may give way to queries
+     */
+    public void saveIn(Path folder, Executor saver) throws IOException {
+        saved = Optional.of(new SavedJoins(workshop, this, folder, saver));
+    }
+
+    /** Saves, on the caller's thread, the join indices that the next start could otherwise not read. */
+    public void saveUntil(long deadlineNanos) {
+        saved.ifPresent(files -> files.saveUntil(deadlineNanos));
+    }
+
+    /** @param warmUp is run once it would not be wasted */
+    public void opened(ShardFolder shard, Runnable warmUp) {
+        saved.ifPresentOrElse(files -> files.opened(shard, warmUp), warmUp);
+    }
+
+    /** As {@link JoinIndices#areSavedOnesReady}. */
+    public boolean areSavedOnesReady() {
+        return saved.map(SavedJoins::areReady).orElse(true);
+    }
+
+    /** Whether the index's join indices are on their way from their files. */
+    public boolean isRestoring(UUID index) {
+        return saved.isPresent() && saved.get().isRestoring(index);
+    }
+
+    private boolean isCrowdedOut(UUID index, Joint joint) {
+        return workshop.tick() < crowdedUntilTick
+                && !mode().isForced()
+                && !joined.containsKey(joint)
+                && Workshop.rowsOf(workshop.shardsOf(index)) < workshop.manyRows();
+    }
+
+    private boolean mayJoin(UUID index) {
+        return mode() != ProjectionMode.OFF
+                && source != null
+                && !closed
+                && learners.size() < MOST_KEYS
+                && !isRestoring(index);
+    }
+
+    /** Whether one of the index's join indices is yet to be built. */
+    public boolean isPending(UUID index) {
+        return joined.values().stream().anyMatch(demand -> demand.index.equals(index) && demand.isPending());
+    }
+
+    /** Whether some join index is, of those whose index and origin pass. */
+    public boolean isWorthAwaiting(BiPredicate<UUID, Origin> wanted) {
+        return joined.values().stream()
+                .anyMatch(demand -> wanted.test(demand.index, demand.learner.origin()) && demand.isWorthAwaiting());
+    }
+
+    public List<WarmHints.Join> wishes(UUID index) {
+        return joined.values().stream()
+                .filter(demand -> demand.index.equals(index))
+                .flatMap(demand -> demand.wish().stream())
+                .toList();
+    }
+
+    /** As {@link io.cutline.shard.join.Readiness#prepareFor}. */
+    public void prepareFor(UUID index, WarmHints.Join wish) {
+        if (!mayJoin(index)) {
+            return;
+        }
+        Function<Column, SharedField> fields = column -> workshop.cache().field(index, column);
+        List<KeyTranslator> all = new ArrayList<>();
+        for (WarmHints.Key key : wish.keys()) {
+            SharedField field = fields.apply(key.column());
+            all.add(learner(field, key.origin(), () -> new KeyIds(field, workshop.cache())));
+            all.getLast().notice(key.extents());
+        }
+        joinIndex(index, all.getFirst())
+                .adopt(
+                        wish.read().stream().map(fields).toList(),
+                        wish.filtered().stream().map(fields).toList(),
+                        all.subList(1, all.size()));
+    }
+
+    public List<ProjectionState> states() {
+        return demands()
+                .map(demand -> demand.state(
+                        saved.map(files -> files.bytesOf(demand.index)).orElse(0L)))
+                .toList();
+    }
+
+    /** Those that are saved, which the ones of nested tables are not. */
+    List<ProjectionDemand> joinIndicesOf(UUID index) {
+        return joined.values().stream()
+                .filter(demand ->
+                        demand.index.equals(index) && !demand.key.column().isNested())
+                .toList();
+    }
+
+    public void learnFrom(NumberSource numbers) {
+        source = numbers;
+    }
+
+    /** A join's sets, as this node has learnt them. */
+    public record Learnt(KeyTranslator learner, List<LearntNumbers> numbers) {}
+
+    /**
+     * Asks for a join index, and learns the joins' numbers. Empty unless it is there and they are all known.
+     *
+     * @param keys each join's field
+     */
+    public Optional<List<Learnt>> prepare(
+            List<ShardReader> readers, Need need, List<IndexJoin> joins, List<SharedField> keys) {
+        if (!mayJoin(indexOf(readers))
+                || isCrowdedOut(
+                        indexOf(readers),
+                        new Joint(keys.getFirst(), joins.getFirst().origin()))) {
+            return Optional.empty();
+        }
+        List<KeyTranslator> all = IntStream.range(0, joins.size())
+                .mapToObj(i ->
+                        learner(keys.get(i), joins.get(i).origin(), () -> new KeyIds(keys.get(i), workshop.cache())))
+                .toList();
+        ProjectionDemand demand = joinIndex(indexOf(readers), all.getFirst());
+        demand.ask(need, all.subList(1, all.size()), 1);
+        for (int i = 0; i < joins.size(); i++) {
+            KeyTranslator learner = all.get(i);
+            joins.get(i).sets().forEach(set -> set.newest().ifPresent(learner::overhear));
+        }
+        List<List<Extent>> extents = joins.stream()
+                .map(join -> join.sets().stream().map(NumberSet::extent).toList())
+                .toList();
+        demand.noteNamed(all, extents);
+        List<Learnt> learnt = IntStream.range(0, joins.size())
+                .mapToObj(i -> new Learnt(all.get(i), all.get(i).notice(extents.get(i))))
+                .toList();
+        if (!mode().isForced()
+                && demand.keeper
+                        .projection()
+                        .flatMap(kept -> kept.columnsFor(readers, need.fields()))
+                        .isEmpty()) {
+            workshop.helper().execute(demand::schedule);
+            return Optional.empty();
+        }
+        return IntStream.range(0, joins.size())
+                        .allMatch(i -> all.get(i).await(learnt.get(i).numbers(), extents.get(i), mode().isForced()))
+                ? Optional.of(learnt)
+                : Optional.empty();
+    }
+
+    KeyTranslator learner(SharedField field, Origin origin, Supplier<KeyIds> ids) {
+        return learners.computeIfAbsent(
+                new Joint(field, origin),
+                _ -> new KeyTranslator(origin, field, ids.get(), () -> source, workshop, precedence::makeRoomFor));
+    }
+
+    ProjectionDemand joinIndex(UUID index, KeyTranslator learner) {
+        return joined.computeIfAbsent(
+                new Joint(learner.field(), learner.origin()),
+                _ -> new ProjectionDemand(
+                        workshop, index, learner.field(), learner, joinBuilder, () -> precedence.evict(true)));
+    }
+
+    /** What the join index that follows this learner has. */
+    public Optional<ProjectedRows> read(
+            KeyTranslator learner, List<ShardReader> readers, Need need, ProjectedRows.Search search) {
+        return counted(Optional.ofNullable(joined.get(new Joint(learner.field(), learner.origin())))
+                .filter(demand -> demand.learner.equals(learner))
+                .flatMap(demand -> demand.read(readers, need.fields(), search)));
+    }
+
+    /** Says that a scan of that join index sorts by this field, and so compares it with a bound. */
+    public void noteSort(KeyTranslator learner, SharedField field) {
+        Optional.ofNullable(joined.get(new Joint(learner.field(), learner.origin())))
+                .ifPresent(demand -> demand.wanted.ask(List.of(), List.of(field), List.of()));
+    }
+
+    /** As {@link JoinIndices#locate}. */
+    public Optional<List<NumberSet>> locate(Origin origin, Vector keys) {
+        return joined.values().stream()
+                .filter(demand -> demand.learner.origin().equals(origin))
+                .flatMap(demand -> demand.keeper.projection().stream())
+                .flatMap(kept -> kept.slabs().homes().locate(() -> findOnIdleCores(keys, kept.ids())).stream())
+                .findFirst();
+    }
+
+    private static int[] findOnIdleCores(Vector keys, KeyIds ids) {
+        int[] found = new int[keys.size()];
+        CpuScheduler.forEach(Math.ceilDiv(found.length, Batch.TARGET_ROWS), piece -> {
+            int from = piece * Batch.TARGET_ROWS;
+            int[] some = ids.find(keys.slice(from, Math.min(found.length, from + Batch.TARGET_ROWS)));
+            System.arraycopy(some, 0, found, from, some.length);
+        });
+        return found;
+    }
+
+    /** As {@link JoinIndices#notice}. */
+    public void notice(Origin origin, List<Extent> extents) {
+        learners.values().stream()
+                .filter(learner -> learner.origin().equals(origin))
+                .forEach(learner -> learner.notice(extents));
+    }
+
+    private Stream<ProjectionDemand> demands() {
+        return Stream.concat(plain.values().stream(), joined.values().stream());
+    }
+
+    public long offHeapBytes() {
+        return workshop.pool().usedBytes();
+    }
+
+    public long scansServed() {
+        return scansServed.sum();
+    }
+
+    /** Follows, drops, and starts builds. About once a second, on one thread at a time. */
+    public void maintain() {
+        Set<KeyTranslator> needed = joined.values().stream()
+                .flatMap(demand -> Stream.concat(Stream.of(demand.learner), demand.wanted.links().stream()))
+                .collect(Collectors.toSet());
+        learners.values().removeIf(learner -> !learner.maintain(needed.contains(learner)));
+        learners.values().stream()
+                .collect(Collectors.groupingBy(
+                        KeyTranslator::field, Collectors.summingLong(KeyTranslator::numbersInUse)))
+                .forEach((field, numbers) -> field.learntAt(workshop.tick(), numbers));
+        for (ProjectionDemand demand : joined.values()) {
+            demand.wanted.keepLinks(learners.values());
+            ProjectionDemand earlier = plain.get(demand.key);
+            if (!learners.containsValue(demand.learner)) {
+                demand.forget();
+            } else if (earlier != null
+                    && joinIndexBy(demand.key).isPresent()
+                    && (earlier.keeper.projection().isEmpty() || demand.keeper.serves())) {
+                earlier.forget();
+            }
+        }
+        if (precedence.boundHeap()) {
+            crowdedUntilTick = workshop.tick() + Precedence.TICKS_WITHOUT_HEAP;
+        }
+        precedence.maintain();
+        joined.values().removeIf(demand -> !demand.maintain());
+        plain.values().removeIf(demand -> !demand.maintain());
+        chargeLearners();
+        saved.ifPresent(SavedJoins::maintain);
+    }
+
+    private synchronized void chargeLearners() {
+        long bytes = closed
+                ? 0
+                : learners.values().stream().mapToLong(KeyTranslator::heapBytes).sum();
+        workshop.cache().chargeProjections(bytes - learntBytes);
+        learntBytes = bytes;
+    }
+
+    /** Frees each projection as soon as no scan is reading it. */
+    @Override
+    public void close() {
+        closed = true;
+        demands().forEach(ProjectionDemand::forget);
+        saved.ifPresent(SavedJoins::close);
+        // Restoring may have made more.
+        demands().forEach(ProjectionDemand::forget);
+        chargeLearners();
+    }
+}

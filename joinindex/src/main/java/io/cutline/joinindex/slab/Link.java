@@ -1,0 +1,85 @@
+package io.cutline.joinindex.slab;
+
+import io.cutline.shard.column.CodeReader;
+import io.cutline.shard.join.KeyIds;
+import java.util.Arrays;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/** A column that is the key of a further join, and homes for its values in the order of that origin's numbers. They never move. */
+public final class Link {
+    private final Stored column;
+    private final KeyIds ids;
+    private final Homes homes;
+
+    /** Stands for it, without holding it. */
+    private final Object identity = new Object();
+
+    private final Object predecessor;
+
+    /** By the predecessor's slab and slot, the home here. Null for a slab whose homes are the same. */
+    private final int[][] moves;
+
+    /** How many slots each of those slabs had. */
+    private final int[] limits;
+
+    /** @param earlier null, or one of the same column whose stored homes can be turned into these at little cost */
+    public Link(Stored column, KeyIds ids, Homes homes, Link earlier) {
+        this.column = column;
+        this.ids = ids;
+        this.homes = homes;
+        predecessor = earlier == null ? null : earlier.identity;
+        moves = new int[earlier == null ? 0 : homes.slabs()][];
+        limits = new int[moves.length];
+        Arrays.setAll(moves, slab -> {
+            Slots slots = earlier.homes.slots(slab);
+            int[] moved = IntStream.range(0, slots.size())
+                    .map(slot -> homes.of(slots.id(slot)))
+                    .toArray();
+            IntPredicate stays = slot -> moved[slot] == earlier.homes.of(slots.id(slot));
+            boolean same = slots.numbers != null
+                    && slots.numbers.equals(homes.slots(slab).numbers)
+                    && IntStream.range(0, moved.length).allMatch(stays);
+            limits[slab] = moved.length;
+            return same ? null : moved;
+        });
+    }
+
+    public Stored column() {
+        return column;
+    }
+
+    public Homes homes() {
+        return homes;
+    }
+
+    boolean succeeds(Link other) {
+        return other.identity.equals(predecessor);
+    }
+
+    /** Turns homes by its predecessor, each plus one, into its own. One that it knows nothing of becomes {@link Homes#NONE}. */
+    void inherit(long[] stored, int count) {
+        for (int i = 0; i < count; i++) {
+            int home = (int) stored[i] - 1;
+            if (home == Homes.NONE || homes.slotOf(home) >= limits[homes.slabOf(home)]) {
+                stored[i] = Homes.NONE;
+            } else {
+                int[] moved = moves[homes.slabOf(home)];
+                stored[i] = moved == null ? home : moved[homes.slotOf(home)];
+            }
+        }
+    }
+
+    /** Writes each row's home, or {@link Homes#NONE}. */
+    void readHomes(Rows source, int[] rows, int count, long[] into) {
+        CodeReader codes = source.codes(column);
+        codes.read(rows, count, into, 0);
+        ids.findEach(into, count);
+        for (int i = 0; i < count; i++) {
+            into[i] = homes.of((int) into[i]);
+        }
+        for (int i = 0, end = codes.hasNulls() ? count : 0; i < end; i++) {
+            into[i] = codes.isNull(rows[i]) ? Homes.NONE : into[i];
+        }
+    }
+}

@@ -1,0 +1,95 @@
+package io.cutline.joinindex.slab;
+
+import io.cutline.core.memory.ChildPool;
+import io.cutline.shard.join.NoRoomException;
+import io.cutline.shard.memory.HugePages;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * Memory outside the heap that is charged to a pool, and freed all together once its maker and all who {@linkplain #tryRetain
+ * retained} it have closed it. It does not wait for the collector, which has no reason to run for it. A read after that throws.
+ * Thread-safe.
+ */
+final class NativeMemory implements AutoCloseable {
+    private static final int LINE_BYTES = 64;
+
+    /** Pieces lie side by side in a stretch of addresses that is this many times what has been taken. It costs only what is used. */
+    private static final int STRETCH_FACTOR = 8;
+
+    private static final long MOST_SPARE_BYTES = 256 << 20;
+
+    private final ChildPool pool;
+    private final long expectedBytes;
+    private final AtomicInteger users = new AtomicInteger(1);
+
+    /** Null until it is needed, since to close one interrupts every thread. */
+    private Arena arena;
+
+    private MemorySegment stretch = MemorySegment.NULL;
+    private long usedOfStretch;
+    private long bytes;
+
+    /** @param expectedBytes if these are few, its first pieces are not worth huge pages */
+    NativeMemory(ChildPool pool, long expectedBytes) {
+        this.pool = pool;
+        this.expectedBytes = expectedBytes;
+    }
+
+    /** Filled with zeros, and aligned to a line of the CPU's cache. */
+    @SuppressWarnings("MustBeClosedChecker")
+    synchronized MemorySegment allocate(long size) {
+        arena = arena == null ? Arena.ofShared() : arena;
+        long padded = Math.ceilDiv(size, LINE_BYTES) * LINE_BYTES;
+        long all = Math.max(expectedBytes, bytes + padded);
+        try {
+            if (all < HugePages.PAGE_BYTES) {
+                charge(padded);
+                return arena.allocate(size, LINE_BYTES);
+            }
+            if (padded > stretch.byteSize() - usedOfStretch) {
+                stretch =
+                        HugePages.reserve(arena, padded, Math.min(STRETCH_FACTOR * all, MOST_SPARE_BYTES), LINE_BYTES);
+                usedOfStretch = 0;
+            }
+            charge(HugePages.touched(usedOfStretch + padded) - HugePages.touched(usedOfStretch));
+            usedOfStretch += padded;
+            return stretch.asSlice(usedOfStretch - padded, size);
+        } catch (OutOfMemoryError _) {
+            throw new NoRoomException();
+        }
+    }
+
+    private void charge(long more) {
+        if (!pool.tryCharge(more)) {
+            throw new NoRoomException();
+        }
+        bytes += more;
+    }
+
+    synchronized long bytes() {
+        return bytes;
+    }
+
+    /** False if it has been freed. */
+    boolean tryRetain() {
+        return users.getAndUpdate(count -> count == 0 ? 0 : count + 1) > 0;
+    }
+
+    @Override
+    public void close() {
+        int left = users.decrementAndGet();
+        assert left >= 0;
+        if (left == 0) {
+            free();
+        }
+    }
+
+    private synchronized void free() {
+        if (arena != null) {
+            arena.close();
+        }
+        pool.release(bytes);
+    }
+}

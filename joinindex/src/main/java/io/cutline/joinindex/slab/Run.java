@@ -1,0 +1,225 @@
+package io.cutline.joinindex.slab;
+
+import io.cutline.core.memory.ChildPool;
+import io.cutline.shard.column.Codes;
+import java.lang.foreign.MemorySegment;
+import java.util.BitSet;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Rows in the order of their slots, and then of their names. There is no entry for a key: a block of 64 slots says which have rows
+ * and where those lie, and a bit marks each slot's first row. It never changes, but for the columns and {@link Aids} that one thread may add.
+ */
+final class Run {
+    private static final int ROWS_AT_ONCE = 1024;
+
+    /** Each row's home by a {@link Link}, plus one. 0 says nothing, since a key may get its home later. */
+    record LinkedHomes(BitFields homes, NativeMemory memory) {}
+
+    /** Stands for it and its columns, without holding it. */
+    volatile Object identity = new Object();
+
+    /** Whoever needs a later column has learnt of that after it was set here. */
+    private Table table;
+
+    final MemorySegment directory;
+    final MemorySegment firsts;
+    private final int blocks;
+
+    /** The words of {@link #firsts} that are not 0, by which the rows of a long slot are passed over. */
+    private final BitSet wordsWithFirsts = new BitSet();
+
+    private final NativeMemory memory;
+    private final Map<Stored, Planes> planes = new ConcurrentHashMap<>();
+    private final Map<Link, LinkedHomes> links = new ConcurrentHashMap<>();
+
+    Run(Table table, MemorySegment directory, MemorySegment firsts, NativeMemory memory) {
+
+        this.table = table;
+        this.directory = directory;
+        this.firsts = firsts;
+        this.memory = memory;
+        blocks = (int) (directory.byteSize() / (2 * Long.BYTES));
+
+        for (int word = table.size() / Long.SIZE; word >= 0; word--) {
+            wordsWithFirsts.set(word, firsts(word) != 0);
+        }
+    }
+
+    Table table() {
+        return table;
+    }
+
+    /** The caller has retained its memory. */
+    void widen(Supplement supplement, Runnable checkpoint) {
+        table = TableWriter.of(supplement.along(table, checkpoint), new long[table.size()], memory, checkpoint)
+                .addTo(table, supplement.columns());
+        identity = new Object();
+    }
+
+    NativeMemory memory() {
+        return memory;
+    }
+
+    int blocks() {
+        return blocks;
+    }
+
+    /** Which of the block's slots have rows. */
+    long withRows(int block) {
+        return directory.get(Layouts.LONG, 16L * block);
+    }
+
+    /** Where the block's rows start in the low half, and where they end in the high. */
+    long bounds(int block) {
+        return directory.get(Layouts.LONG, 16L * block + 8);
+    }
+
+    /** Which of 64 rows are the first of their slot. The word after the last may be read too. */
+    long firsts(int word) {
+        return firsts.get(Layouts.LONG, 8L * word);
+    }
+
+    /** The next word after this in which a slot starts, or -1. */
+    int nextWithFirsts(int word) {
+        return wordsWithFirsts.nextSetBit(word + 1);
+    }
+
+    boolean hasRows(int slot) {
+        return slot >>> 6 < blocks && (withRows(slot >>> 6) >>> slot & 1) != 0;
+    }
+
+    /** The first row of this slot or of a later one. */
+    int startOf(int slot) {
+        if (slot >>> 6 >= blocks) {
+            return table.size();
+        }
+        long bounds = bounds(slot >>> 6);
+        long withRows = withRows(slot >>> 6);
+        if (withRows >>> slot == 0) {
+            return (int) (bounds >>> Integer.SIZE);
+        }
+        int word = (int) bounds >>> 6;
+        int skip = Long.bitCount(withRows & ~(-1L << slot)) + Long.bitCount(firsts(word) & ~(-1L << bounds));
+        while (skip >= Long.bitCount(firsts(word))) {
+            skip -= Long.bitCount(firsts(word));
+            word = nextWithFirsts(word);
+        }
+        return word << 6 | Long.numberOfTrailingZeros(Long.expand(1L << skip, firsts(word)));
+    }
+
+    /** The row of a slot that has this name, or -1. */
+    int find(int slot, long rowName) {
+        int start = startOf(slot);
+        int row = start + Codes.countThrough(i -> table.name(start + i), startOf(slot + 1) - start, rowName) - 1;
+        return row >= start && table.name(row) == rowName ? row : -1;
+    }
+
+    /** Each row's slot. */
+    int[] slots() {
+        int[] slots = new int[table.size()];
+        for (int block = 0; block < blocks; block++) {
+            long left = withRows(block);
+            int slot = 0;
+            for (int row = (int) bounds(block), end = (int) (bounds(block) >>> Integer.SIZE); row < end; row++) {
+                long first = firsts(row >>> 6) >>> row & 1;
+                slot = first == 0 ? slot : block << 6 | Long.numberOfTrailingZeros(left);
+                left &= left - first;
+                slots[row] = slot;
+            }
+        }
+        return slots;
+    }
+
+    /** Null if it has none. */
+    Planes planes(Stored column) {
+        return planes.get(column);
+    }
+
+    /** Null if it has none. Otherwise the caller closes their memory. */
+    LinkedHomes retain(Link link) {
+        LinkedHomes homes = links.get(link);
+        return homes != null && homes.memory().tryRetain() ? homes : null;
+    }
+
+    boolean has(Aids aids) {
+        return aids.filtered().stream().allMatch(column -> table.codes(column) == null || planes.containsKey(column))
+                && aids.links().stream().allMatch(link -> table.codes(link.column()) == null || links.containsKey(link))
+                && aids.links().containsAll(links.keySet());
+    }
+
+    /** Makes the aids that it lacks, and frees the links that are not among them. The caller has retained its memory. */
+    void add(Aids aids, ChildPool pool, Runnable checkpoint) {
+
+        for (Stored column : aids.filtered()) {
+            if (table.codes(column) != null && !planes.containsKey(column)) {
+                planes.put(column, Planes.of(table.codes(column), this, checkpoint));
+            }
+        }
+        for (Link link : aids.links()) {
+            if (table.codes(link.column()) != null && !links.containsKey(link)) {
+                links.put(link, follow(link, pool, checkpoint));
+            }
+        }
+        links.keySet().stream().filter(link -> !aids.links().contains(link)).forEach(this::drop);
+    }
+
+    private LinkedHomes follow(Link link, ChildPool pool, Runnable checkpoint) {
+        NativeMemory own = new NativeMemory(pool, 0);
+        LinkedHomes earlier = links.keySet().stream()
+                .filter(link::succeeds)
+                .findAny()
+                .map(this::retain)
+                .orElse(null);
+        try (NativeMemory _ = earlier == null ? null : earlier.memory()) {
+            var writer = new BitFields.Writer(table.size(), Integer.SIZE, own);
+            int[] rows = new int[ROWS_AT_ONCE];
+            long[] homes = new long[ROWS_AT_ONCE];
+            for (int from = 0; from < table.size(); from += ROWS_AT_ONCE) {
+                checkpoint.run();
+                int count = Math.min(ROWS_AT_ONCE, table.size() - from);
+                for (int i = 0; i < count; i++) {
+                    rows[i] = from + i;
+                }
+                if (earlier == null) {
+                    link.readHomes(table, rows, count, homes);
+                } else {
+                    earlier.homes().read(rows, count, homes, 0);
+                    link.inherit(homes, count);
+                }
+                for (int i = 0; i < count; i++) {
+                    writer.add(homes[i] + 1);
+                }
+            }
+            return new LinkedHomes(writer.finish(), own);
+        } catch (RuntimeException | Error e) {
+            own.close();
+            throw e;
+        }
+    }
+
+    private void drop(Link link) {
+        LinkedHomes homes = links.remove(link);
+        if (homes != null) {
+            homes.memory().close();
+        }
+    }
+
+    void dropLinks() {
+        links.keySet().forEach(this::drop);
+    }
+
+    long bytes() {
+        return memory.bytes()
+                + links.values().stream()
+                        .mapToLong(homes -> homes.memory().bytes())
+                        .sum();
+    }
+
+    /** Its slab calls this once. Scans that have retained its memory read on. */
+    void release() {
+        dropLinks();
+        memory.close();
+    }
+}

@@ -1,0 +1,582 @@
+package io.cutline.joinindex.slab;
+
+import io.cutline.core.knob.Knob;
+import io.cutline.core.memory.ChildPool;
+import io.cutline.shard.column.ColumnCache;
+import io.cutline.shard.join.KeyIds;
+import io.cutline.shard.join.NoRoomException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.StampedLock;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.lucene.util.ArrayUtil;
+
+/**
+ * All the rows of a projection. Any thread may add and end rows, and read. Rewriting slabs and moving keys are for one thread at a
+ * time, except that several may rewrite different slabs in the epochs that those have.
+ */
+public final class Slabs implements AutoCloseable {
+    /** A slab is worn once it could take in one write for this many rows. */
+    private static final int ROWS_PER_WRITE = 8;
+
+    private static final int FEW_WRITES = 256;
+
+    /** Every scan passes over the tail, so beyond this many writes a slab allows only one for {@link #ROWS_PER_FURTHER_WRITE}. */
+    private static final int MANY_WRITES = 8192;
+
+    private static final int ROWS_PER_FURTHER_WRITE = 256;
+
+    /** That holds only while merging takes no more than about a tenth of a core. */
+    private static final int ROWS_MERGED_PER_ROUND = 1 << 18;
+
+    /** An alias costs a scan about as much as a few dozen rows do, so a key with more stays where it is. */
+    private static final Knob MOST_ROWS_OF_MOVED_KEY = new Knob("slabs.most_rows_of_moved_key", 256, 2);
+
+    private static final int SLOTS_AT_ONCE = 4096;
+    private static final long PAUSE_NANOS = 500_000;
+    private static final int MOST_PAUSES = 100;
+
+    /** Keys stop moving until slabs have been merged, once their rows take one part in this many of the budget for columns. */
+    private static final int MOVED_SHARE = 32;
+
+    private final Homes homes;
+    private final ChildPool pool;
+    private final ColumnCache cache;
+    private final AtomicReferenceArray<Slab> slabs;
+
+    /** Held while homes move. A scan that has looked for homes meanwhile looks again. */
+    private final StampedLock moving = new StampedLock();
+
+    /** How many scans are looking again. */
+    private final AtomicInteger retrying = new AtomicInteger();
+
+    private volatile int round = 1;
+    private volatile boolean closed;
+
+    /** @param cache lends heap for sorting */
+    public Slabs(Homes homes, ChildPool pool, ColumnCache cache) {
+        this.homes = homes;
+        this.pool = pool;
+        this.cache = cache;
+        slabs = new AtomicReferenceArray<>(homes.slabs());
+    }
+
+    /**
+     * Takes over slabs that were saved.
+     *
+     * @param layout as {@link Homes#layout} gave it
+     */
+    public static Slabs of(
+            List<SlabImage> images, List<LearntNumbers> layout, KeyIds ids, ChildPool pool, ColumnCache cache) {
+        Slabs all = new Slabs(new Homes(layout.size(), images.size() - layout.size()), pool, cache);
+        all.homes.expect(ids.size());
+        for (int slab = 0; slab < images.size(); slab++) {
+            Slots slots = new Slots(slab < layout.size() ? layout.get(slab) : null, images.get(slab).unnumbered);
+            all.homes.restore(slab, slots, images.get(slab).slab.slotsWithRows());
+        }
+        layout.stream().filter(Objects::nonNull).forEach(all.homes::place);
+        for (int slab = 0; slab < images.size(); slab++) {
+            all.slabs.set(slab, images.get(slab).take());
+        }
+        return all;
+    }
+
+    /** The slabs as they are, or none once they are freed. */
+    public synchronized List<SlabImage> images() {
+        return IntStream.range(0, closed ? 0 : count())
+                .filter(slab -> slabs.get(slab).run().memory().tryRetain())
+                .mapToObj(
+                        slab -> new SlabImage(slabs.get(slab), homes.slots(slab).unnumbered()))
+                .toList();
+    }
+
+    public interface Ended {
+        /** A bit for each of the first names whose row is not live. */
+        long of(long[] names, int count);
+    }
+
+    /** Ends the rows of a slab that are not live, at their members' numbers. Only before anything else reads or changes that slab. */
+    public void endAllBut(int slab, Ended endedAmong, Sight at) {
+        SlabView view = slabs.get(slab).view();
+        endAllBut(view.run.table(), view.run.slots(), view.runEnds, endedAmong, at);
+        endAllBut(view.tail, view.tail.keys(), view.tailEnds, endedAmong, at);
+    }
+
+    private static void endAllBut(Rows rows, int[] slots, Ends ends, Ended endedAmong, Sight at) {
+        long[] names = new long[Long.SIZE];
+        for (int first = 0; first < rows.size(); first += Long.SIZE) {
+            int count = Math.min(Long.SIZE, rows.size() - first);
+            for (int i = 0; i < count; i++) {
+                names[i] = rows.name(first + i);
+            }
+            for (long ended = endedAmong.of(names, count); ended != 0; ended &= ended - 1) {
+                int i = Long.numberOfTrailingZeros(ended);
+                ends.mark(first + i, slots[first + i], names[i], at.of(RowName.member(names[i])), 1);
+            }
+        }
+    }
+
+    public Homes homes() {
+        return homes;
+    }
+
+    public int count() {
+        return slabs.length();
+    }
+
+    public Loader loader() {
+        return new Loader(homes, pool, cache.lendableBytes());
+    }
+
+    /** How many slabs there is surely heap to write at once, if that is more than one. The loader may be null. */
+    public int loadsAtOnce(Loader loader) {
+        long most = IntStream.range(0, count())
+                .mapToLong(slab -> rowsOf(slab) + (loader == null ? 0 : loader.rows(slab)))
+                .max()
+                .orElseThrow();
+        return Math.clamp(cache.lendableBytes() / 4 * 3 / (RunWriter.HEAP_BYTES_PER_ROW * most + 1), 1, count());
+    }
+
+    private long rowsOf(int number) {
+        Slab slab = slabs.get(number);
+        return slab != null
+                ? (long) slab.run().table().size() + slab.view().tail.size()
+                : 0;
+    }
+
+    /** Ends a round of writes, as {@link Ends} counts them, and gives its number. */
+    public synchronized int endRound() {
+        int ended = round;
+        round = ended + 1;
+        return ended;
+    }
+
+    /** @param rows with their keys' ids. Every slab must have been written once */
+    public synchronized void add(LooseRows rows) {
+        Transfer transfer = new Transfer(rows);
+        for (int row = 0; row < rows.size(); row++) {
+            transfer.add(row, homes.assign(rows.keys()[row]));
+        }
+        transfer.publish();
+    }
+
+    /** A write with the number {@code at} ended the row of this key that has this name. */
+    public synchronized void end(int id, long name, long at) {
+        end(homes.of(id), name, at, round);
+    }
+
+    private void end(int home, long name, long at, int inRound) {
+        slabs.get(homes.slabOf(home)).end(homes.slotOf(home), name, at, inRound);
+    }
+
+    /** Copies rows of one source to the tails of their homes. */
+    private final class Transfer {
+        private final Rows source;
+        private final Map<Slab, LooseRows.Copier> copiers = new HashMap<>();
+
+        Transfer(Rows source) {
+            this.source = source;
+        }
+
+        void add(int row, int home) {
+            Slab slab = slabs.get(homes.slabOf(home));
+            slab.add(copiers.computeIfAbsent(slab, to -> to.copierFrom(source)), row, homes.slotOf(home));
+        }
+
+        void publish() {
+            copiers.keySet().forEach(Slab::publish);
+        }
+    }
+
+    /** Finds the homes of some keys, and holds the slabs that have them. Empty if they have been freed. */
+    public Optional<Held> hold(Function<Homes, Sought> search) {
+        Optional<Held> held = closed ? Optional.empty() : tryHold(search);
+        if (held.isEmpty()) {
+            retrying.incrementAndGet();
+            try {
+                while (held.isEmpty() && !closed) {
+                    held = tryHold(search);
+                }
+            } finally {
+                retrying.decrementAndGet();
+            }
+        }
+        return held;
+    }
+
+    private Optional<Held> tryHold(Function<Homes, Sought> search) {
+        long stamp = moving.tryOptimisticRead();
+        if (stamp == 0) {
+            moving.unlockRead(moving.readLock());
+            return Optional.empty();
+        }
+        Sought sought = search.apply(homes);
+        Held held = new Held(sought, new SlabView[count()]);
+        if (retainAll(sought, held.views()) && moving.validate(stamp) && !closed) {
+            return Optional.of(held);
+        }
+        held.close();
+        return Optional.empty();
+    }
+
+    /** Keys move in hundreds of steps, and a scan that each of them sent back would last as long as they all do. */
+    private void awaitRetries(Runnable checkpoint) {
+        for (int pauses = 0; pauses < MOST_PAUSES && retrying.get() > 0; pauses++) {
+            checkpoint.run();
+            LockSupport.parkNanos(PAUSE_NANOS);
+        }
+    }
+
+    private boolean retainAll(Sought sought, SlabView[] views) {
+        for (int slab = 0; slab < views.length; slab++) {
+            if (sought.of(slab) != null) {
+                SlabView view = slabs.get(slab).view();
+                if (!view.run.memory().tryRetain()) {
+                    return false;
+                }
+                views[slab] = view;
+            }
+        }
+        return true;
+    }
+
+    /** @param views by slab, and null where nothing is sought. Their memory is not freed until this is closed, once */
+    public record Held(Sought sought, SlabView[] views) implements AutoCloseable {
+        @Override
+        public void close() {
+            for (SlabView view : views) {
+                if (view != null) {
+                    view.run.memory().close();
+                }
+            }
+        }
+    }
+
+    /** Whether a slab has columns or members that it should not, or has followed enough writes to repay a new run. */
+    public boolean isDue(int number, Rewrite rewrite) {
+        Slab slab = slabs.get(number);
+        SlabView view = slab.view();
+        int rows = view.run.table().size();
+        boolean rested =
+                rewrite.urgent() || (long) (round - slab.firstRound) * ROWS_MERGED_PER_ROUND >= (long) rows * count();
+        int allowed = FEW_WRITES
+                + Math.min(rows / ROWS_PER_WRITE, rested ? MANY_WRITES + rows / ROWS_PER_FURTHER_WRITE : rows);
+        return !slab.columns().equals(rewrite.columns())
+                || hasStrangers(slab, rewrite.settled())
+                || (view.writes() >= allowed
+                        && view.writesThrough(rewrite.settled()) >= Math.max(allowed, view.writes() / 4));
+    }
+
+    private synchronized boolean hasStrangers(Slab slab, Sight members) {
+        return !slab.present().stream().allMatch(members::has);
+    }
+
+    /** The members that have rows in some slab. */
+    public synchronized BitSet present() {
+        BitSet all = new BitSet();
+        written().forEach(slab -> all.or(slab.present()));
+        return all;
+    }
+
+    private Stream<Slab> written() {
+        return IntStream.range(0, count()).mapToObj(slabs::get).filter(Objects::nonNull);
+    }
+
+    /** Gives a slab a new run, with the writes that are settled. */
+    public void merge(int slab, Rewrite rewrite) {
+        rewrite(slab, rewrite, null, null);
+    }
+
+    /** As {@link #merge}, and with the rows that have been gathered for it. */
+    public void load(int slab, Rewrite rewrite, Loader loader) {
+        rewrite(slab, rewrite, loader, null);
+        loader.free(slab);
+    }
+
+    /** As {@link #merge}, in the order of another epoch of its shard. */
+    public void renumber(LearntNumbers next, Rewrite rewrite) {
+        int slab = next.name().shard();
+        rewrite(slab, rewrite, null, homes.plan(next, slabs.get(slab).slotsWithRows()));
+        homes.rewriteAdopted(rewrite.checkpoint());
+    }
+
+    private void rewrite(int number, Rewrite rewrite, Loader loader, Homes.Relayout relayout) {
+        Slab old = slabs.get(number);
+        SlabView view = old == null ? null : old.view();
+        long heapBytes = borrowFor((loader == null ? 0 : loader.rows(number)) + rowsOf(number));
+        Run run;
+        try {
+            List<Picked> sources = new ArrayList<>();
+            if (view != null) {
+                IntUnaryOperator moves =
+                        slot -> old.vacated().get(slot) ? Homes.NONE : relayout == null ? slot : relayout.slotFor(slot);
+                int[] tailSlots = Arrays.copyOf(view.tail.keys(), view.tail.size());
+                sources.add(pickSettled(view.run.table(), view.run.slots(), view.runEnds, moves, rewrite));
+                sources.add(pickSettled(view.tail, tailSlots, view.tailEnds, moves, rewrite));
+            }
+            sources.addAll(loader == null ? List.of() : loader.picked(number));
+            run = new RunWriter(sources, rewrite.checkpoint()).write(rewrite.columns(), pool);
+        } finally {
+            cache.takeBack(heapBytes);
+        }
+        try {
+            tryAdd(rewrite.aids(), run, rewrite.checkpoint());
+        } catch (RuntimeException | Error e) {
+            run.release();
+            throw e;
+        }
+        replace(number, new Slab(run, rewrite.columns()), rewrite.settled(), relayout)
+                .ifPresent(Run::release);
+    }
+
+    /** The rows that every reader from now on is past the start of, and that some may not be past the end of. It overwrites the slots. */
+    private static Picked pickSettled(Rows source, int[] slots, Ends ends, IntUnaryOperator moves, Rewrite rewrite) {
+        BitSet ended = ends.through(rewrite.settled());
+        int[] rows = new int[slots.length];
+        int count = 0;
+        for (int row = 0; row < rows.length; row++) {
+            if ((char) row == 0) {
+                rewrite.checkpoint().run();
+            }
+            int slot = moves.applyAsInt(slots[row]);
+            if (slot != Homes.NONE && !ended.get(row) && rewrite.settled().reaches(source.name(row))) {
+                rows[count] = row;
+                slots[count++] = slot;
+            }
+        }
+        return new Picked(source, rows, slots, count);
+    }
+
+    /** Gives the run that is no longer needed. */
+    private synchronized Optional<Run> replace(int number, Slab fresh, Sight settled, Homes.Relayout relayout) {
+        if (closed) {
+            return Optional.of(fresh.run());
+        }
+        fresh.firstRound = round;
+        Slab old = slabs.get(number);
+        if (old == null) {
+            slabs.set(number, fresh);
+            return Optional.empty();
+        }
+        Slots before = homes.slots(number);
+        try {
+            whileMoving(() -> {
+                slabs.set(number, fresh);
+                if (relayout != null) {
+                    homes.adopt(number, relayout);
+                }
+                carryOver(
+                        old,
+                        settled,
+                        slot -> relayout == null ? homes.home(number, slot) : homes.assign(before.id(slot)));
+            });
+        } catch (RuntimeException | Error e) {
+            old.run().release();
+            throw e;
+        }
+        return Optional.of(old.run());
+    }
+
+    /** Half a move cannot be undone, so a failure frees all the slabs. */
+    private void whileMoving(Runnable move) {
+        long stamp = moving.writeLock();
+        try {
+            move.run();
+        } catch (RuntimeException | Error e) {
+            close();
+            throw e;
+        } finally {
+            moving.unlockWrite(stamp);
+        }
+    }
+
+    /** Follows once more the writes that a new run has not taken in. */
+    private void carryOver(Slab old, Sight settled, IntUnaryOperator homeOfSlot) {
+        SlabView view = old.view();
+        Transfer transfer = new Transfer(view.tail);
+        for (int row = 0; row < view.tail.size(); row++) {
+            int slot = view.tail.keys()[row];
+            long name = view.tail.name(row);
+            if (settled.has(RowName.member(name))
+                    && !settled.reaches(name)
+                    && !old.vacated().get(slot)) {
+                transfer.add(row, homeOfSlot.applyAsInt(slot));
+            }
+        }
+        transfer.publish();
+        Ends.Visitor again = (_, slot, name, at, inRound) -> {
+            int member = RowName.member(name);
+            if (settled.has(member) && at > settled.of(member) && !old.vacated().get(slot)) {
+                end(homeOfSlot.applyAsInt(slot), name, at, inRound);
+            }
+        };
+        view.runEnds.forEach(again);
+        view.tailEnds.forEach(again);
+    }
+
+    /** Whether each slab has just these. */
+    public boolean allHave(List<Stored> columns) {
+        return written().allMatch(slab -> slab.columns().equals(columns));
+    }
+
+    /**
+     * Has the rows that are added from now on keep more columns. The others get them from what this gives.
+     *
+     * @param members more than any member's number
+     */
+    public synchronized Supplement startWidening(List<Stored> all, List<Stored> added, int members) {
+        written().forEach(slab -> slab.widenTail(all));
+        return new Supplement(added, members, pool);
+    }
+
+    /** No row moves. Several threads may do it for different slabs. */
+    public void widen(int number, Supplement supplement, Runnable checkpoint) {
+        Slab slab = slabs.get(number);
+        if (!slab.run().memory().tryRetain()) {
+            throw new NoRoomException();
+        }
+        try (NativeMemory _ = slab.run().memory()) {
+            long heapBytes = borrowFor(slab.run().table().size());
+            try {
+                slab.run().widen(supplement, checkpoint);
+            } finally {
+                cache.takeBack(heapBytes);
+            }
+        }
+        synchronized (this) {
+            slab.fillTail(supplement);
+        }
+    }
+
+    private long borrowFor(long rows) {
+        long heapBytes = RunWriter.HEAP_BYTES_PER_ROW * rows;
+        if (rows >= ArrayUtil.MAX_ARRAY_LENGTH || !cache.tryLend(heapBytes)) {
+            throw new NoRoomException();
+        }
+        return heapBytes;
+    }
+
+    /** Whether some key with an unnumbered home may have got a number since. */
+    public boolean hasKeysToMove() {
+        return homes.hasClaims();
+    }
+
+    /** Moves the rows of some such keys to the tails of their numbers. */
+    public void moveKeys(Runnable checkpoint) {
+        long most = followedBytes() + cache.budgetBytes() / MOVED_SHARE;
+        for (int number = 0; number < count(); number++) {
+            Run run = slabs.get(number).run();
+            IntPredicate small = slot -> run.startOf(slot + 1) - run.startOf(slot) <= MOST_ROWS_OF_MOVED_KEY.value();
+            int end = homes.setClaimed(number, false) ? homes.slots(number).base() : 0;
+            for (int from = 0; from < end; from += SLOTS_AT_ONCE) {
+                checkpoint.run();
+                if (followedBytes() > most) {
+                    homes.setClaimed(number, true);
+                    return;
+                }
+                Map<Integer, Integer> claims = homes.claims(number, from, Math.min(end, from + SLOTS_AT_ONCE), small);
+                if (!claims.isEmpty()) {
+                    awaitRetries(checkpoint);
+                    move(number, claims);
+                }
+            }
+        }
+    }
+
+    private synchronized void move(int number, Map<Integer, Integer> newHomes) {
+        Slab slab = slabs.get(number);
+        SlabView view = slab.view();
+        BitSet leaving = new BitSet();
+        newHomes.keySet().forEach(leaving::set);
+        if (closed) {
+            return;
+        }
+        whileMoving(() -> {
+            Transfer sorted = new Transfer(view.run.table());
+            newHomes.forEach((slot, home) -> {
+                IntStream.range(view.run.startOf(slot), view.run.startOf(slot + 1))
+                        .forEach(row -> sorted.add(row, home));
+                homes.promote(homes.slots(homes.slabOf(home)).id(homes.slotOf(home)), home);
+            });
+            sorted.publish();
+            Transfer added = new Transfer(view.tail);
+            for (int row = 0; row < view.tail.size(); row++) {
+                if (leaving.get(view.tail.keys()[row])) {
+                    added.add(row, newHomes.get(view.tail.keys()[row]));
+                }
+            }
+            added.publish();
+            Ends.Visitor again = (_, slot, name, at, inRound) -> {
+                if (leaving.get(slot)) {
+                    end(newHomes.get(slot), name, at, inRound);
+                }
+            };
+            view.runEnds.forEach(again);
+            view.tailEnds.forEach(again);
+            slab.vacated().or(leaving);
+        });
+    }
+
+    public boolean have(Aids aids) {
+        return written().allMatch(slab -> slab.run().has(aids));
+    }
+
+    /** Gives a slab's run these aids and no other links. False if there is no room for them. */
+    public boolean tryAdd(Aids aids, int slab, Runnable checkpoint) {
+        Run run = slabs.get(slab).run();
+        if (run.has(aids) || !run.memory().tryRetain()) {
+            return true;
+        }
+        try (NativeMemory _ = run.memory()) {
+            return tryAdd(aids, run, checkpoint);
+        } finally {
+            if (closed) {
+                run.dropLinks();
+            }
+        }
+    }
+
+    private boolean tryAdd(Aids aids, Run run, Runnable checkpoint) {
+        try {
+            run.add(aids, pool, checkpoint);
+            return true;
+        } catch (NoRoomException _) {
+            return false;
+        }
+    }
+
+    /** What the writes since the runs take of the heap. */
+    public long followedBytes() {
+        return written().mapToLong(Slab::heapBytes).sum();
+    }
+
+    public long offHeapBytes() {
+        return written().mapToLong(slab -> slab.run().bytes()).sum();
+    }
+
+    public boolean isClosed() {
+        return closed;
+    }
+
+    /** Frees each slab as soon as no scan holds it. */
+    @Override
+    public synchronized void close() {
+        if (!closed) {
+            closed = true;
+            written().forEach(slab -> slab.run().release());
+        }
+    }
+}

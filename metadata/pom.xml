@@ -1,0 +1,20 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+    xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.cutline</groupId>
+    <artifactId>cutline</artifactId>
+    <version>0.1.0</version>
+  </parent>
+
+  <artifactId>cutline-metadata</artifactId>
+  <description>What the metadata group has agreed: nodes, indices, users, and where each replica is.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.cutline</groupId>
+      <artifactId>cutline-core</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,90 @@
+package io.cutline.metadata;
+
+import java.time.Duration;
+
+/**
+ * How often a cluster does the work that no client waits for, and how long writes wait to share a log entry. A call can cost a machine a
+ * millisecond whatever it carries. Several cores hardly notice that, and one core does. Only speed and the age of cuts depend on these,
+ * so nodes need not agree on them. See journal/small-nodes.md.
+ */
+public enum Timings {
+    DEFAULT,
+    /** Among many small nodes. Cuts are about half a second older, and writes take up to a quarter of a second longer. */
+    SMALL_NODES;
+
+    /** A smaller cluster needs no relays, and may well be a laptop's. */
+    private static final int FEW_NODES = 16;
+
+    /** More small nodes than this keep the metadata's leader busy, and would swamp its voters if they all called at once. */
+    public static final int CROWD = 100;
+
+    private static final int FEW_CORES = 2;
+
+    public static Timings of(ClusterState state) {
+        int small = 0;
+        for (NodeInfo node : state.nodes().values()) {
+            if (node.traits().cores() <= FEW_CORES && ++small > FEW_NODES) {
+                return SMALL_NODES;
+            }
+        }
+        return DEFAULT;
+    }
+
+    /** If so, a node makes no call that it can do without, and most of a request's wait is outside the queues that it can see. */
+    public boolean areSparing() {
+        return this == SMALL_NODES;
+    }
+
+    /** Between a node's messages to each child in the cuts' tree. */
+    public Duration beat() {
+        return millis(50, 200);
+    }
+
+    public int beatsPerCut() {
+        return this == DEFAULT ? 2 : 1;
+    }
+
+    /** A round trip that is longer than another by no more than this says nothing against a relay of cuts. */
+    public Duration jitter() {
+        return millis(20, 60);
+    }
+
+    /** A cut needs every group's word. So where there are hundreds, on busy cores, each must refuse very rarely. */
+    public Duration leastHold() {
+        return millis(10, 50);
+    }
+
+    /** Between a group's log entries, once writers overlap. It is under a heartbeat, so entries take the place of those. */
+    public Duration entrySpacing() {
+        return millis(0, 150);
+    }
+
+    /** How long news of a commit waits for an entry to travel with. Cuts lag by more. */
+    public Duration commitLinger() {
+        return millis(50, 200);
+    }
+
+    /** For what is looked at in case it has changed. Each look wakes a thread. */
+    public Duration lookEvery() {
+        return millis(100, 400);
+    }
+
+    /** How long a request waits before its node is probed. A probe costs a small node half as much as a scan, and all its callers probe it. */
+    public Duration doubtAfter() {
+        return millis(20, 120);
+    }
+
+    /** As {@link #doubtAfter}, for a node that has a long queue. */
+    public Duration longestDoubt() {
+        return millis(500, 2000);
+    }
+
+    /** How soon a node's queue is forgotten. Among many nodes each hears from another only about once a second. */
+    public Duration queueFade() {
+        return millis(1000, 4000);
+    }
+
+    private Duration millis(long usual, long amongSmallNodes) {
+        return Duration.ofMillis(this == DEFAULT ? usual : amongSmallNodes);
+    }
+}

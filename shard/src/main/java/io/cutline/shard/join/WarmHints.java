@@ -1,0 +1,15 @@
+package io.cutline.shard.join;
+
+import io.cutline.core.data.Column;
+import io.cutline.shard.column.WarmSet;
+import io.cutline.shard.numbering.Extent;
+import java.util.List;
+import java.util.UUID;
+
+/** What queries have lately asked of one node's shards of a large index. The nodes that may have to stand in for it prepare for the same. */
+public record WarmHints(UUID index, List<Join> joins, List<WarmSet.Depth> columns) {
+    /** @param keys the first drives */
+    public record Join(List<Key> keys, List<Column> read, List<Column> filtered) {}
+
+    public record Key(Column column, Origin origin, List<Extent> extents) {}
+}

@@ -1,6 +1,0 @@
-package io.cutline.shard.slab;
-
-/** There is no memory for what was being built, so it is given up. */
-public final class NoRoomException extends RuntimeException {
-    private static final long serialVersionUID = 1;
-}
