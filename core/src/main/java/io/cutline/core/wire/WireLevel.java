@@ -12,7 +12,7 @@ public final class WireLevel {
     /** That of a node which names none. It rises only with the transport's version, and so with a full stop. */
     public static final int OLDEST = 6;
 
-    public static final int NEWEST = 8;
+    public static final int NEWEST = 9;
 
     private static final WireLevel OF_PROCESS = new WireLevel(NEWEST, NEWEST);
 
