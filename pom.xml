@@ -11,6 +11,7 @@
 
   <!-- From the bottom up: a module may depend only on those above it in this list. -->
   <modules>
+    <module>testjob</module>
     <module>core</module>
     <module>simulation</module>
     <module>shard</module>
