@@ -105,11 +105,22 @@ public final class GroupCalls {
     }
 
     public sealed interface Reply {
+        /** @param reached the last entry that the result can rest on, for the sender to witness. Empty below wire level 9 */
         @Tag(0)
         record Done(
                 Result result,
                 long appliedIndex,
-                @Since(8) @Added(tag = 0, skippable = true) Optional<LeaderTime> now) implements Reply {
+                @Since(8) @Added(tag = 0, skippable = true) Optional<LeaderTime> now,
+                @Since(9) @Added(tag = 20, skippable = true) Optional<LogLineage.Mark> reached)
+                implements Reply {
+            Done(Result result, long appliedIndex, Optional<LeaderTime> now) {
+                this(result, appliedIndex, now, Optional.empty());
+            }
+
+            Done reaching(LogLineage.Mark entry) {
+                return new Done(result, appliedIndex, now, Optional.of(entry));
+            }
+
             Done(Result result, long appliedIndex) {
                 this(result, appliedIndex, Optional.empty());
             }

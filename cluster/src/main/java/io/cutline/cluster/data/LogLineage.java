@@ -30,6 +30,11 @@ public record LogLineage(long forgottenThrough, List<Mark> ends) {
         public Mark orLater(Mark other) {
             return other.index > index ? other : this;
         }
+
+        /** Whether both are of one leader's term, and a log with this entry therefore has the other. */
+        public boolean implies(Mark other) {
+            return term == other.term && termBeganMillis == other.termBeganMillis && index >= other.index;
+        }
     }
 
     /** For a state of which only the last position is known. */
@@ -68,10 +73,6 @@ public record LogLineage(long forgottenThrough, List<Mark> ends) {
         if (!reaches(mark)) {
             return ends.size() >= TERMS_KEPT;
         }
-        return !mark.equals(Mark.NONE)
-                && ends.stream()
-                        .noneMatch(end -> end.term() == mark.term()
-                                && end.termBeganMillis() == mark.termBeganMillis()
-                                && end.index() >= mark.index());
+        return !mark.equals(Mark.NONE) && ends.stream().noneMatch(end -> end.implies(mark));
     }
 }

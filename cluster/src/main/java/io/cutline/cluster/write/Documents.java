@@ -5,6 +5,7 @@ import io.cutline.cluster.data.GroupCalls;
 import io.cutline.cluster.data.GroupCalls.Operation;
 import io.cutline.cluster.data.GroupCalls.Result;
 import io.cutline.cluster.data.WriteEntry;
+import io.cutline.cluster.witness.Witness;
 import io.cutline.cluster.write.SharedWrite.Chunk;
 import io.cutline.cluster.write.SharedWrite.Routed;
 import io.cutline.core.CutlineException;
@@ -86,8 +87,14 @@ public final class Documents {
         door = new WriteDoor(requests, scheduler::nanoTime);
         Relays relays =
                 new Relays(transport, scheduler, health, catalog, tree, List.of(GroupCalls.STATUS, GroupCalls.REQUEST));
-        context = new LeaderCall.Context(relays, scheduler, catalog, new LeaderCache(relays, scheduler, health));
+        context = new LeaderCall.Context(
+                relays, scheduler, catalog, new LeaderCache(relays, scheduler, health), new Witness());
         scheduler.repeat(FORGET_EVERY, this::forgetUnused);
+    }
+
+    /** What the leaders' replies to this node have shown of their logs. */
+    public Witness witness() {
+        return context.witness();
     }
 
     /** Indices and groups come and go. A batcher that is forgotten still sees its own writes to the end. */

@@ -2,6 +2,7 @@ package io.cutline.cluster.write;
 
 import io.cutline.cluster.data.GroupCalls;
 import io.cutline.cluster.data.GroupCalls.Reply;
+import io.cutline.cluster.witness.Witness;
 import io.cutline.cluster.write.LeaderCache.Leader;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
@@ -46,7 +47,8 @@ public final class LeaderCall {
     private static final Duration WATCH_SPARINGLY_EVERY = Duration.ofMillis(500);
 
     /** What all calls from one node share. */
-    public record Context(Relays relays, Scheduler scheduler, MetadataView catalog, LeaderCache leaders) {}
+    public record Context(
+            Relays relays, Scheduler scheduler, MetadataView catalog, LeaderCache leaders, Witness witness) {}
 
     /** When an attempt expires, and a reading of this node's {@link AwakeClock} by which it has. */
     private record Expiry(LeaderTime time, long awakeNanos) {
@@ -213,6 +215,7 @@ public final class LeaderCall {
         switch (reply) {
             case Reply.Done done -> {
                 context.leaders().answered(group.id(), leader, done);
+                done.reached().ifPresent(entry -> context.witness().saw(group.id(), entry));
                 result.complete(done.result());
             }
             // It may still lead, and over so slow a link no poll would find it again.

@@ -3,6 +3,7 @@ package io.cutline.cluster.data;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.cluster.data.GroupCalls.Reply;
+import io.cutline.cluster.witness.Witness;
 import io.cutline.cluster.write.LeaderCache;
 import io.cutline.cluster.write.LeaderCall;
 import io.cutline.core.data.Mapping;
@@ -62,7 +63,8 @@ class BadRelayWriteTest {
             Detours detours = new Detours(health.transport(), node, health, catalog::state);
             Relays relays = new Relays(
                     detours, node, health, catalog, Tree.DEFAULT, List.of(GroupCalls.STATUS, GroupCalls.REQUEST));
-            sender = new LeaderCall.Context(relays, node, catalog, new LeaderCache(relays, node, health));
+            sender =
+                    new LeaderCall.Context(relays, node, catalog, new LeaderCache(relays, node, health), new Witness());
             detours.serve(
                     GroupCalls.STATUS, (_, _) -> CompletableFuture.completedFuture(new GroupCalls.Leading.Yes(1, 0)));
             detours.serve(GroupCalls.REQUEST, (_, _) -> {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cutline.cluster.data.GroupCalls.Operation;
 import io.cutline.cluster.data.GroupCalls.Reply;
 import io.cutline.cluster.data.GroupCalls.Result;
+import io.cutline.cluster.witness.Witness;
 import io.cutline.cluster.write.LeaderCache;
 import io.cutline.cluster.write.LeaderCall;
 import io.cutline.core.data.Mapping;
@@ -91,7 +92,8 @@ class CallAcrossEpochsTest {
                 catalog,
                 Tree.DEFAULT,
                 List.of(GroupCalls.STATUS, GroupCalls.REQUEST));
-        sender = new LeaderCall.Context(relays, client, catalog, new LeaderCache(relays, client, health));
+        sender =
+                new LeaderCall.Context(relays, client, catalog, new LeaderCache(relays, client, health), new Witness());
     }
 
     @ParameterizedTest
