@@ -12,6 +12,8 @@ It needs root: see promise_lab.py. The record and the nodes' logs stay under SCR
 import argparse, pickle, resource, sys
 sys.dont_write_bytecode = True
 from lib.promise_faults import *
+from lib.clocks import Clocks
+from lib.promise_clock_faults import ClockFaults
 from lib.promise_judge import Judge, acked
 from lib import promise_stories
 
@@ -24,6 +26,8 @@ SETS = {
     "worst": "full-disks,woken,needless-override,metadata-loss,struck-drain",
     "changes": "snapshot,births,forgotten,snapshot:1,births:1,forgotten:1,tumult,tumult:1",
     "erratic": "dead-disk,frozen-files,frozen-disk-and-log,flaky-disk,resets,few-files,clocks,flaky-disks,resets-all,few-files-all,pause-all,sigterm-all,thin",
+    "own-clocks": "suspend@assembler,suspend@leader,stopping-clock@assembler,stopping-clock@leader,jumping-clock@assembler,jumping-clock@leader",
+    "all-clocks": "stopping-clocks,wild-clocks,wild-clocks:1",
     "overload": "heavy-query,stalled-clients,query-flood,write-flood,mixed-flood,cold",
 }
 
@@ -69,9 +73,10 @@ def main():
     p.add_argument("--seed", type=int, default=1); p.add_argument("--nodes", type=int, default=3); p.add_argument("--heap", default="1g")
     p.add_argument("--faults", default="process", help="sets from below, or NAME[:ARGUMENT][@assembler|leader|any]"); p.add_argument("--seconds", type=int, default=15, help="how long a fault lasts")
     p.add_argument("--duration", type=int, default=0, help="deals the faults again, shuffled, until this many seconds have passed")
-    p.add_argument("--beside", default="", help="more clients: schema, tools, rare, features, and with those, kept"); p.add_argument("--opts", default="-Dcutline.cores=2", help="flags for the nodes' JVMs, as --opts='-D...'")
+    p.add_argument("--beside", default="", help="more clients: schema, tools, rare, races, features, and with those, kept"); p.add_argument("--opts", default="-Dcutline.cores=2", help="flags for the nodes' JVMs, as --opts='-D...'")
     p.add_argument("--load", type=float, default=1, help="scales the clients' pace. At 1 a node needs about a core, and two while it is cold")
     p.add_argument("--alone", action="store_true", help="begins with one node, for the fault `grow`"); p.add_argument("--earlier", help="begins on this built checkout, for the fault `upgrade`")
+    p.add_argument("--own-clocks", action="store_true", help="gives each node its own clocks, for the sets own-clocks and all-clocks")
     p.add_argument("--stories"); p.add_argument("--judge"); p.add_argument("--doctor"); args = p.parse_args()
     if args.doctor: doctor(args.doctor)
     if args.judge: record = pickle.load(open(args.judge, "rb"))
@@ -86,9 +91,10 @@ def main():
     else:
         enter(); resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2); import gc; gc.disable()
         lab = Lab(args.nodes, args.heap, args.opts, name=f"check-{args.seed}"); lab.product = args.earlier or PRODUCT; lab.seeds = 1 if args.alone else lab.seeds
+        if args.own_clocks: ClockFaults.own_clocks = Clocks(lab)
         lab.found(); warm = 20 if args.alone else 12; clients = Clients(lab, args.seed, args.beside.split(","), args.load); clients.prepare()
         clients.note("fault", name="warm-up", victims=[], single=False, t0=0, t1=now() + warm, t2=now() + warm); clients.begin(); time.sleep(17)
-        faults, end = Faults(lab, clients, args.seed, args.seconds), now() + args.duration
+        faults, end = ClockFaults(lab, clients, args.seed, args.seconds), now() + args.duration
         names = [name for part in args.faults.split(",") for name in SETS.get(part, part).split(",") if name]
         for at, name in enumerate(itertools.chain(names, (faults.lot.choice(names) for _ in itertools.count()))):
             if at >= len(names) and now() > end: break

@@ -4,6 +4,7 @@ from lib.promise_lab import *
 from lib.promise_features import FEATURE_INDICES, Features
 from lib.promise_judge import BIG, KEYS, QUERIES
 from lib.promise_kept import Kept
+from lib.promise_races import Races
 
 FIELDS = {"k": "long", "r": "long", "tok": "long"}
 reason = lambda reply: (reply.get("error") or {}).get("reason", "") if isinstance(reply, dict) else str(reply)
@@ -17,6 +18,7 @@ class Clients:
         self.doomed, self.doomed_ids, self.held = "d0", [], threading.Lock()
         self.features = Features(self) if "features" in beside else None
         self.kept = Kept(self) if "kept" in beside else None
+        self.races = Races(self) if "races" in beside else None
     def note(self, kind, **fields): fields["kind"] = kind; self.record.append(fields); return fields
     def fact(self, promise, held, text, t0=None): self.note("fact", promise=promise, held=bool(held), text=text, t0=now() if t0 is None else t0)
 
@@ -28,6 +30,7 @@ class Clients:
             if status != 200: print("could not create", index, reply); sys.exit(2)
         if self.features: self.features.prepare()
         if self.kept: self.kept.prepare()
+        if self.races: self.races.prepare()
         lab.green(); lab.fill("idle", ((i, {"k": i}) for i in range(100))); lab.fill("big", ((i, big_doc(i)) for i in range(BIG)))
         if "rare" in self.beside: lab.create("rare", 6, FIELDS); lab.green(); lab.fill("rare", ((i, {"k": i}) for i in range(100)))
         for i in range(4):
@@ -42,6 +45,7 @@ class Clients:
         if self.features: once += [self.features.writer, self.features.panels, self.features.searcher, self.features.feeder]
         if "tools" in self.beside: once += [self.backups, self.loads]
         if self.kept: once += [self.kept.namer, self.kept.reader, self.kept.redefiner]
+        if self.races: everywhere += self.races.everywhere(); once += self.races.once()
         for at, (client, n) in enumerate([(c, n) for c in everywhere for n in self.lab.nodes] + [(c, None) for c in once]):
             self.threads.append(spawn(self.guard, client, n, random.Random(f"{self.seed}.{at}")))
     def guard(self, client, n, lot):
@@ -310,6 +314,7 @@ class Clients:
         self.running = False
         for t in self.threads: t.join(240)
         self.settled = 0; self.settle()
+        if self.races: self.races.conclude()
         for n in self.lab.process:
             for index in ("a", "b", "hot", "log", *(FEATURE_INDICES if self.features else ())): self.last_read(n, index)
     def last_read(self, n, index):

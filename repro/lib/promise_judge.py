@@ -217,7 +217,8 @@ class Judge:
             if backup or q.get("fresh") == "latest": self.hold("O11" if backup else "Q2", -first_told >= q["t0"], q["t0"], lack)
             if backup: continue
             if "named" in q: self.hold("N1", -first_told >= q["named"], q["t0"], lack)
-            self.hold("Q1", -first_told >= q["t0"] - q["age"] / 1000 - .002, q["t0"], lack)
+            if q["age"] is None: self.hold("Q1", "named" in q, q["t0"], lambda: f"no age_ms, though the cut is not a named one: {lack()}")
+            elif not any(f.get("ageless") for f in self.during(q.get("named", q.get("began", q["t0"])), q["t1"])): self.hold("Q1", -first_told >= q["t0"] - q["age"] / 1000 - .002, q["t0"], lack)
             if "txn" not in q and "how" not in q: self.hold("Q4", q["age"] <= 30000, q["t0"], lambda: f"n{q['node']} answered at age_ms {q['age']}")
             if q.get("floor"): self.hold("Q3", covers(q["cut"], q["floor"]["seq_no"]), q["t0"], lambda: f"n{q['node']}: {q['cut']} for min_cut {q['floor']}")
             w = self.by_token.get(q.get("after"))
@@ -265,7 +266,7 @@ class Judge:
                 most(span, "writes stalled", end - p["t0"]); ids = " ".join({"P6"} | {x for f in self.during(span["t0"], span["t1"]) for x in f.get("also", "").split()})
                 self.hold(ids, end - p["t0"] <= 5, max([p["t0"]] + [f["t0"] for f in self.during(span["t0"], span["t1"])]), lambda: f"writes through n{node} stalled {end - p['t0']:.1f} s from {p['t0']:.1f}s {p['errors'] or ''}")
         for r in self.of["rare"]:
-            if not self.excused(r): self.hold("P6", r["saved"] and r["t1"] - r["t0"] <= 5, r["t0"], lambda: f"a bulk to the rarely written index through n{r['node']} stalled {r['t1'] - r['t0']:.1f} s, saved: {r['saved']}")
+            if not self.excused(r): self.hold("P6", r["saved"] and r["t1"] - r["t0"] <= 5, r["t0"], lambda: f"a bulk to `rare` or `races` through n{r['node']} stalled {r['t1'] - r['t0']:.1f} s, saved: {r['saved']}")
         for f in self.faults:
             if f["name"] == "kill" and worst[id(f)]: self.hold("O18", worst[id(f)]["writes stalled"] <= 4, f["t0"], lambda: f"writes waited {worst[id(f)]['writes stalled']:.1f} s")
             self.notes.append(f"{f['name']} of {f['victims']} at {f['t0']:.0f}s: " + "".join(f"{k} {v:.1f} s, " for k, v in sorted(worst[id(f)].items())) + f"well {f['t2'] - f['t1']:.0f} s after its end" + f.get("remark", ""))

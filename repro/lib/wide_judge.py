@@ -251,7 +251,7 @@ for q in answers:
         hold("N1", missing >= q["pin"]["t0"], q["t0"], lambda: f"lacks a write acknowledged at {missing}: {brief(q)}")
     hold(
         "Q1",
-        missing >= q["t0"] - cut["age_ms"] / 1000 - 0.005,
+        q["how"] == "named" if cut["age_ms"] is None else missing >= q["t0"] - cut["age_ms"] / 1000 - 0.005,
         q["t0"],
         lambda: f"lacks a write acknowledged at {missing}: {brief(q)}",
     )

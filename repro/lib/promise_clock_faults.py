@@ -1,0 +1,83 @@
+"""The faults of clocks for `promise_check.py --own-clocks`.
+
+Those marked `single` are pauses of one node, so promise 6 applies. The others may cost time. Where every clock may be
+wrong, no node can know a cut's age, which is then not judged. All else is.
+"""
+
+import time
+from collections.abc import Callable, Iterator
+
+from lib.clocks import Clocks
+from lib.promise_faults import Faults, single
+from lib.promise_lab import now
+
+
+class ClockFaults(Faults):
+    own_clocks: Clocks
+
+    def turns(self, pause: float) -> Iterator[None]:
+        end = now() + self.seconds
+        while now() < end:
+            yield
+            time.sleep(self.lot.uniform(0, pause))
+        self.own_clocks.mend()
+
+    def span(self, longest: float) -> float:
+        """From 10 ms up, with each order of magnitude as likely as another."""
+        return float(0.01 * (longest / 0.01) ** self.lot.random())
+
+    def all_clocks(self) -> list[int]:
+        self.now["ageless"] = True
+        return list(self.everyone())
+
+    @single
+    def suspend(self, v: int) -> None:
+        self.own_clocks.suspend([v], self.seconds)
+        time.sleep(3)
+        self.own_clocks.mend()
+
+    @single
+    def stopping_clock(self, v: int, longest_ms: int = 3000) -> None:
+        for _ in self.turns(0.3):
+            self.own_clocks.suspend([v], self.span(longest_ms / 1000))
+
+    def jumping_clock(self, v: int, longest_ms: int = 15000) -> None:
+        for _ in self.turns(0.5):
+            self.own_clocks[v].jump(self.span(longest_ms / 1000))
+
+    def clock_rate(self, v: int, percent: int = 300) -> None:
+        self.own_clocks[v].run_at(percent / 100)
+        self.wait()
+        self.own_clocks.mend()
+
+    def stopping_clocks(self, v: int, longest_ms: int = 1000) -> None:
+        """Several nodes stop together, so their clocks agree with one another."""
+        nodes = self.all_clocks()
+        for _ in self.turns(0.2):
+            self.own_clocks.suspend(
+                self.lot.sample(nodes, self.lot.randint(2, len(nodes))), self.span(longest_ms / 1000)
+            )
+
+    def wild_clocks(self, v: int, blows: int = 0) -> None:
+        """Every clock stops, jumps and changes its rate. With `blows`, nodes are also cut off, slowed and killed."""
+        lab, lot, nodes = self.lab, self.lot, self.all_clocks()
+        moves: list[Callable[[int], object]] = [
+            lambda n: self.own_clocks[n].run_at(lot.choice([0.05, 0.3, 1, 3, 8])),
+            lambda n: self.own_clocks[n].jump(self.span(1)),
+            lambda n: self.own_clocks.suspend([n], self.span(1)),
+        ]
+        strikes: list[Callable[[int], object]] = [
+            lambda n: lab.split([n], lab.others(n)),
+            lambda n: lab.split([n], [lot.choice(lab.others(n))]),
+            lambda n: lab.delay(n, lot.choice([20, 100, 400])),
+            lambda n: self.own_clocks.suspend([n], 4),
+            lambda n: lab.kill(n),
+        ]
+        next_blow = now()
+        for _ in self.turns(0.2):
+            lot.choice(moves)(lot.choice(nodes))
+            if blows and now() > next_blow:
+                self.calm()
+                lot.choice(strikes)(lot.choice(nodes))
+                next_blow = now() + lot.uniform(3, 7)
+        self.calm()
