@@ -368,3 +368,8 @@ Every wait has an end, and a query keeps its cut while it waits.
 - [`n::oid` and `n::regtype` were one key of `GROUP BY` (rest of K20)](k20-casts-to-objects-as-keys.md)
 - [K29: secrets lie in clear, and a node's key cannot be revoked](k29-secrets-in-clear.md)
 - [Tests that took a leader for granted](tests-under-stalls.md)
+
+## Found at 09c368c4
+
+- [A REVOKE revoked nothing, and a GRANT gave nothing (N1, N14)](n1-revoke-revokes-nothing.md)
+- [SET over HTTP succeeded and did nothing (N8)](n8-set-over-http.md)

@@ -11,6 +11,7 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -41,6 +42,42 @@ class HttpSqlTest {
         assertThat(answer.get("stats").fieldNames())
                 .toIterable()
                 .contains("keys_pushed", "docs_visited", "bytes_shipped", "retries", "hedges");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            SET TIME ZONE 'Asia/Tokyo' | the field "time_zone" | {"time_zone":"Asia/Tokyo"}
+            SET cutline.cut = 'month_end' | the field "cut" | {"cut":"month_end"}
+            SET cutline.cut = '' | the field "cut" | {"cut":null}
+            RESET statement_timeout | leave out | {"statement_timeout":null}
+            SET app.region = 'north' | the field "settings" | {"settings":{"app.region":"north"}}
+            SET TIME ZONE 'Europe/Atlantis' | invalid value |
+            SELECT set_config('TimeZone', 'Asia/Tokyo', false) | the field "time_zone" |
+            SET LOCAL TIME ZONE 'Asia/Tokyo' | "queries" |
+            SET TRANSACTION READ ONLY | "queries" |
+            BEGIN ISOLATION LEVEL REPEATABLE READ | "queries" |
+            COMMIT | "queries" |
+            ROLLBACK | "queries" |
+            DEALLOCATE ALL | PostgreSQL protocol |
+            """)
+    void aStatementWhoseEffectWouldEndWithTheRequestIsRefused(String statement, String advice, String use) {
+        RestClient.Response refused = rest.sql(statement);
+        assertThat(refused.status()).isEqualTo(400);
+        assertThat(refused.json().at("/error/reason").asText()).contains(advice);
+        assertThat(refused.json().at("/error/use")).hasToString(use == null ? "" : use);
+    }
+
+    @Test
+    void anySettingThatLastsCanBeSentWithTheRequest() {
+        String asked = """
+                {"query": "SELECT current_setting('app.region')", "settings": {"app.region": "north", %s}}""";
+        assertThat(rest.post("/_sql", asked.formatted("\"search_path\": null"))
+                        .require()
+                        .get("rows"))
+                .hasToString("[[\"north\"]]");
+        for (String other : List.of("\"timezone\": \"UTC\"", "\"transaction_read_only\": true", "\"nope\": 1")) {
+            assertThat(rest.post("/_sql", asked.formatted(other)).status()).isBetween(400, 409);
+        }
     }
 
     @Test

@@ -151,7 +151,7 @@ class PanelsTest {
             {'queries': ['SELECT 1']}                                                      | 400 | JSON object
             {'queries': [{'query': 'SELECT 1'}], 'query': 'SELECT 2'}                      | 400 | go inside
             {'queries': [{'query': 'SELECT 1', 'cut': '1'}]}                               | 400 | [cut] is not supported
-            {'queries': [{'query': 'SELECT 1'}, {'query': 'COMMIT'}]}                      | 400 | only queries
+            {'queries': [{'query': 'SELECT 1'}, {'query': 'SHOW ALL'}]}                    | 400 | only queries
             {'queries': [{'query': 'SELECT 1'}, {'query': 'SELECT x FROM parts'}]}         | 400 | "query":1
             {'queries': [{'query': 'SELECT 1'}, {'query': 'SELECT max(1 / n) FROM parts'}]} | 400 | "query":1
             """)

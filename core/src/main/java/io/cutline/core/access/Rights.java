@@ -3,6 +3,7 @@ package io.cutline.core.access;
 import io.cutline.core.ErrorCode;
 import java.util.Collections;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 
@@ -28,8 +29,29 @@ public record Rights(Map<String, Right> byPattern) {
     }
 
     public boolean allow(Right right, String index) {
+        return patternAllowing(right, index).isPresent();
+    }
+
+    /** One that gives this right on an index, or on all that another pattern matches. */
+    public Optional<String> patternAllowing(Right right, String index) {
+        // A grant on all tables names each, and every statement asks about every index.
+        Right own = byPattern.get(index);
+        if (own != null && own.compareTo(right) >= 0) {
+            return Optional.of(index);
+        }
         return byPattern.entrySet().stream()
-                .anyMatch(grant -> grant.getValue().compareTo(right) >= 0 && matches(grant.getKey(), index));
+                .filter(grant -> grant.getValue().compareTo(right) >= 0 && matches(grant.getKey(), index))
+                .map(Map.Entry::getKey)
+                .findFirst();
+    }
+
+    /** Rights to revoke, which also name each of the held patterns that lies within one of theirs. */
+    public Rights withThoseItCovers(Rights held) {
+        Map<String, Right> all = new TreeMap<>(byPattern);
+        byPattern.forEach((pattern, right) -> held.byPattern.keySet().stream()
+                .filter(narrower -> matches(pattern, narrower))
+                .forEach(narrower -> all.merge(narrower, right, BinaryOperator.minBy(Right::compareTo))));
+        return new Rights(all);
     }
 
     /** All that either allows. */

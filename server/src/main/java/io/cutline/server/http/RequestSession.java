@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 /** A SQL session for one request. Its cut is no older than its connection's last, and it is cancelled if the client goes. One timeout covers all its statements, the work between them, and the sending of their answer. */
 public final class RequestSession implements AutoCloseable, Client.Sender {
     /** The options of a request that are settings, and those settings' names. */
-    private static final ImmutableMap<String, String> SETTINGS = ImmutableMap.of(
+    public static final ImmutableMap<String, String> SETTINGS = ImmutableMap.of(
             "cut", "cutline.cut",
             "min_cut", "cutline.min_cut",
             "freshness", "cutline.freshness",

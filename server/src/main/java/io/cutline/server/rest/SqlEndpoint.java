@@ -17,6 +17,7 @@ import io.cutline.server.http.Router;
 import io.cutline.sql.CopyResult;
 import io.cutline.sql.CursorCommand;
 import io.cutline.sql.CutReport;
+import io.cutline.sql.EndsWithRequest;
 import io.cutline.sql.Prepared;
 import io.cutline.sql.Result;
 import io.cutline.sql.Session;
@@ -26,14 +27,13 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** {@code POST /_sql}. It takes one statement, or several queries that read one cut. */
 public final class SqlEndpoint {
-    private static final String[] KEYS =
-            RequestSession.optionsAnd("query", "params", "queries", "explain_cut", "time_zone");
+    private static final String[] KEYS = RequestSession.optionsAnd(
+            "query", "params", "queries", "explain_cut", SqlSettings.TIME_ZONE, SqlSettings.OTHERS);
 
     private static final int MAX_QUERIES = 100;
 
@@ -58,6 +58,7 @@ public final class SqlEndpoint {
         for (String key : KEYS) {
             if (!key.equals("params")
                     && !key.equals("queries")
+                    && !key.equals(SqlSettings.OTHERS)
                     && body.path(key).isContainerNode()) {
                 throw ErrorCode.BAD_REQUEST.error('"', key, "\" takes a single value, not an object or an array");
             }
@@ -75,12 +76,7 @@ public final class SqlEndpoint {
         return new Reply.Streamed(200, json -> {
             try (RequestSession own = new RequestSession(sessions, request)) {
                 own.takeOverBody(COPIES_OF_A_BODY * request.body().length + parameterBytes);
-                own.configure(key -> Optional.of(body.path(key))
-                        .filter(_ -> body.hasNonNull(key))
-                        .map(JsonNode::asText));
-                if (body.hasNonNull("time_zone")) {
-                    own.session().set("TimeZone", body.get("time_zone").asText());
-                }
+                SqlSettings.apply(body, own);
                 if (body.has("queries")) {
                     runTogether(own, queries, withSeqNos, json);
                 } else {
@@ -182,9 +178,14 @@ public final class SqlEndpoint {
     private static Session.Call prepare(RequestSession own, JsonNode query, DigitCount digits) {
         Session session = own.session();
         List<JsonNode> params = query.path("params").valueStream().toList();
-        Prepared statement = session.prepareUndescribed(
-                text(query.get("query")),
-                params.stream().map(SqlEndpoint::literalType).toList());
+        Prepared statement;
+        try {
+            statement = session.prepareUndescribed(
+                    text(query.get("query")),
+                    params.stream().map(SqlEndpoint::literalType).toList());
+        } catch (EndsWithRequest refusal) {
+            throw SqlSettings.withAdvice(refusal, session);
+        }
         List<Type> types = statement.parameterTypes();
         if (types.size() != params.size()) {
             throw ErrorCode.BAD_REQUEST.error(

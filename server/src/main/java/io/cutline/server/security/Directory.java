@@ -6,6 +6,7 @@ import io.cutline.metadata.AccessChange;
 import io.cutline.metadata.Admin;
 import io.cutline.sql.Accounts;
 import java.util.List;
+import java.util.Set;
 
 /** The one way by which users and roles change, from REST and from SQL. A password is hashed here, and goes no further. */
 public record Directory(Users users, Admin admin) implements Accounts {
@@ -19,6 +20,11 @@ public record Directory(Users users, Admin admin) implements Accounts {
     }
 
     @Override
+    public Set<String> allTables() {
+        return new GrantCheck(users.all()).tables();
+    }
+
+    @Override
     public void change(Caller caller, List<AccessChange> changes) {
         changes.forEach(change -> requireChangeable(change.name()));
 
@@ -29,9 +35,15 @@ public record Directory(Users users, Admin admin) implements Accounts {
             // This may repeat a deletion that not every node had heard of, which "no such user" would seem to confirm.
             users.awaitKnown();
         }
-        admin.changeAccess(changes, users.authorOf(caller)).join();
+        admin.changeAccess(effective(changes), users.authorOf(caller)).join();
         // Also for a new name: a node may still know an earlier user of it, whose deletion it has yet to hear of.
         users.awaitKnown();
+    }
+
+    private List<AccessChange> effective(List<AccessChange> changes) {
+        return changes.stream().anyMatch(change -> GrantCheck.rightsIn(change).isPresent())
+                ? changes.stream().map(new GrantCheck(users.all())::effective).toList()
+                : changes;
     }
 
     /** Ends the suspension of users and roles, all or none. That takes nothing away, so it waits for no node. */

@@ -1,23 +1,25 @@
 package io.cutline.sql.parse;
 
+import com.google.common.collect.Maps;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.access.Limit;
 import io.cutline.core.access.Right;
 import io.cutline.core.access.Rights;
 import io.cutline.metadata.AccessChange;
 import io.cutline.metadata.AccessChange.Expect;
+import io.cutline.plan.algebra.Lists;
+import io.cutline.sql.Accounts;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
-import java.util.function.UnaryOperator;
 
 /** CREATE, ALTER and DROP of a ROLE or a USER, and GRANT and REVOKE. Unlike in PostgreSQL, a role never logs in. */
 final class AccessParser {
@@ -92,10 +94,14 @@ final class AccessParser {
         Optional<String> given = password;
         return done(
                 "CREATE ROLE",
-                hash -> List.of(
+                accounts -> List.of(
                         given.isPresent()
                                 ? new AccessChange.PutUser(
-                                        name, Expect.NEW, given.map(hash), Optional.of(Rights.NONE), Optional.of(roles))
+                                        name,
+                                        Expect.NEW,
+                                        given.map(accounts::hash),
+                                        Optional.of(Rights.NONE),
+                                        Optional.of(roles))
                                 : new AccessChange.PutRole(name, Expect.NEW, Optional.empty(), Map.of())));
     }
 
@@ -119,10 +125,10 @@ final class AccessParser {
             String password = password("ALTER ROLE with anything but PASSWORD, SET or RESET");
             return done(
                     "ALTER ROLE",
-                    hash -> List.of(new AccessChange.PutUser(
+                    accounts -> List.of(new AccessChange.PutUser(
                             name,
                             Expect.EXISTING,
-                            Optional.of(hash.apply(password)),
+                            Optional.of(accounts.hash(password)),
                             Optional.empty(),
                             Optional.empty())));
         }
@@ -140,25 +146,39 @@ final class AccessParser {
     private Statement.Access grant(boolean revoke) {
         int at = tokens.at();
         List<String> granted = tokens.list(() -> tokens.accept("all", "privileges") ? "all" : tokens.label());
-        Optional<Rights> rights = tokens.accept("on") ? Optional.of(rights(granted, revoke, at)) : Optional.empty();
-        tokens.expect(revoke ? "from" : "to");
+        return tokens.accept("on") ? grantRight(right(granted, revoke, at), revoke) : grantRoles(granted, revoke);
+    }
+
+    private Statement.Access grantRight(Right right, boolean revoke) {
+        Function<Accounts, Collection<String>> patterns = patterns(revoke);
+        List<String> grantees = grantees(revoke);
+        return done(revoke ? "REVOKE" : "GRANT", accounts -> {
+            Rights rights = new Rights(Maps.toMap(patterns.apply(accounts), _ -> right));
+            return Lists.map(grantees, grantee -> new AccessChange.Grant(grantee, rights, revoke));
+        });
+    }
+
+    private Statement.Access grantRoles(List<String> roles, boolean revoke) {
         List<AccessChange> changes = new ArrayList<>();
-        for (String grantee : tokens.list(tokens::name)) {
-            if (rights.isPresent()) {
-                changes.add(new AccessChange.Grant(grantee, rights.get(), revoke));
-            } else if (changes.size() + granted.size() > MOST_CHANGES) {
+        for (String grantee : grantees(revoke)) {
+            if (changes.size() + roles.size() > MOST_CHANGES) {
                 throw ErrorCode.TOO_LARGE.error(
                         "a statement can grant or revoke at most ", MOST_CHANGES, " memberships");
-            } else {
-                granted.forEach(role -> changes.add(new AccessChange.GrantRole(grantee, role, revoke)));
             }
+            roles.forEach(role -> changes.add(new AccessChange.GrantRole(grantee, role, revoke)));
         }
+        return done(revoke ? "REVOKE ROLE" : "GRANT ROLE", _ -> changes);
+    }
+
+    private List<String> grantees(boolean revoke) {
+        tokens.expect(revoke ? "from" : "to");
+        List<String> names = tokens.list(tokens::name);
         tokens.refuse("passing a right on", "with");
-        return done((revoke ? "REVOKE" : "GRANT") + (rights.isPresent() ? "" : " ROLE"), _ -> changes);
+        return names;
     }
 
     /** A grant gives the greatest right that it names, and a revocation takes the least, with those that include it. */
-    private Rights rights(List<String> privileges, boolean revoke, int at) {
+    private static Right right(List<String> privileges, boolean revoke, int at) {
         TreeSet<Right> named = new TreeSet<>();
         for (String privilege : privileges) {
             if (KINDS_OF_WRITE.contains(privilege) && (revoke || privileges.containsAll(KINDS_OF_WRITE))) {
@@ -173,22 +193,20 @@ final class AccessParser {
                         "Name MONITOR, SELECT, WRITE (or INSERT, UPDATE and DELETE together), ADMIN or ALL.");
             }
         }
-        Map<String, Right> byPattern = new TreeMap<>();
-        for (String pattern : patterns()) {
-            byPattern.put(pattern, revoke ? named.first() : named.last());
-        }
-        return new Rights(byPattern);
+        return revoke ? named.first() : named.last();
     }
 
-    private List<String> patterns() {
+    /** As in PostgreSQL, a grant on all tables is on those that exist. A revocation on all leaves no pattern standing. */
+    private Function<Accounts, Collection<String>> patterns(boolean revoke) {
         if (tokens.accept("all", "tables", "in", "schema", "public")) {
-            return List.of(Rights.EVERY_INDEX);
+            return revoke ? _ -> List.of(Rights.EVERY_INDEX) : Accounts::allTables;
         }
         tokens.accept("table");
-        return tokens.list(() -> {
+        List<String> named = tokens.list(() -> {
             tokens.accept("public", ".");
             return tokens.name();
         });
+        return _ -> named;
     }
 
     /** Its errors never quote what stands in the password's place. */
@@ -202,7 +220,7 @@ final class AccessParser {
         return tokens.take().text();
     }
 
-    private Statement.Access done(String tag, Function<UnaryOperator<String>, List<AccessChange>> changes) {
+    private Statement.Access done(String tag, Function<Accounts, List<AccessChange>> changes) {
         return new Statement.Access(tag, changes, Token.spell(tokens.takenSince(start), MOST_CHARACTERS));
     }
 }

@@ -2,12 +2,12 @@ package io.cutline.sql.parse;
 
 import io.cutline.core.data.Type;
 import io.cutline.metadata.AccessChange;
+import io.cutline.sql.Accounts;
 import io.cutline.sql.CopyFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.function.UnaryOperator;
 
 /** One statement as it was written. */
 public sealed interface Statement {
@@ -32,11 +32,10 @@ public sealed interface Statement {
     /**
      * A statement about users and roles.
      *
-     * @param changes given the function that hashes a password
+     * @param changes given what hashes a password and lists the tables
      * @param text as it may be logged
      */
-    record Access(String tag, Function<UnaryOperator<String>, List<AccessChange>> changes, String text)
-            implements Command {}
+    record Access(String tag, Function<Accounts, List<AccessChange>> changes, String text) implements Command {}
 
     /**
      * @param alias the view's name, and those of its first columns

@@ -99,6 +99,11 @@ enum Setting {
         return named(name).map(setting -> setting.spelling).orElse(name);
     }
 
+    /** Whether a value of it lasts only as long as a transaction. */
+    static boolean isOfTransaction(String name) {
+        return name.toLowerCase(Locale.ROOT).startsWith("transaction_");
+    }
+
     boolean isReported() {
         return compareTo(APPLICATION_NAME) >= 0;
     }

@@ -16,6 +16,7 @@ import io.cutline.plan.algebra.Lists;
 import io.cutline.sql.Accounts;
 import io.cutline.sql.CopyResult;
 import io.cutline.sql.CursorCommand;
+import io.cutline.sql.EndsWithRequest;
 import io.cutline.sql.Prepared;
 import io.cutline.sql.Result;
 import io.cutline.sql.Session;
@@ -120,7 +121,11 @@ final class SqlSession implements Session {
 
     @Override
     public Prepared prepareUndescribed(String text, List<Type> declared) {
-        return prepare(text, declared, List.of(), false);
+        Prepared statement = prepare(text, declared, List.of(), false);
+        request.flatMap(_ -> SessionState.changedBy(statement)).ifPresent(subject -> {
+            throw new EndsWithRequest(subject);
+        });
+        return statement;
     }
 
     private Prepared prepare(String text, List<Type> declared, List<Declared> named, boolean described) {
@@ -398,7 +403,7 @@ final class SqlSession implements Session {
         settings.requireWritable(statement.tag());
         String sqlState = "00000";
         try {
-            accounts.change(caller, statement.changes().apply(accounts::hash));
+            accounts.change(caller, statement.changes().apply(accounts));
             return TextResult.done(statement.tag());
         } catch (RuntimeException e) {
             sqlState = CutlineException.of(e).code().sqlState();
@@ -492,6 +497,9 @@ final class SqlSession implements Session {
 
     @Override
     public void set(String name, String value) {
+        if (!transaction.isOpen() && Setting.isOfTransaction(name)) {
+            throw ErrorCode.NO_TRANSACTION.error(name, " can only be set in transaction blocks");
+        }
         execute(new PreparedCommand(new Statement.Assign(name, value, false), List.of()), List.of())
                 .close();
     }

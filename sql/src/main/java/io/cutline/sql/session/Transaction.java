@@ -10,7 +10,6 @@ import io.cutline.sql.ViewStore;
 import io.cutline.sql.parse.Statement;
 import java.time.Instant;
 import java.util.List;
-import java.util.Locale;
 import java.util.function.LongConsumer;
 
 /** A session's transaction, and the cuts that it reads at. Outside one, each statement is a transaction of its own. */
@@ -183,7 +182,7 @@ final class Transaction {
 
     /** Changes a setting. The isolation level is fixed once a query has relied on it. */
     void assign(Statement.Assign assign) {
-        boolean ofTransaction = assign.name().toLowerCase(Locale.ROOT).startsWith("transaction_");
+        boolean ofTransaction = Setting.isOfTransaction(assign.name());
         if (state == State.NONE && (assign.local() || ofTransaction)) {
             return;
         }
