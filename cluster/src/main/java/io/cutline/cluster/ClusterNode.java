@@ -26,6 +26,8 @@ import io.cutline.cluster.meta.OlderMetadata;
 import io.cutline.cluster.recovery.ReplicaCalls;
 import io.cutline.cluster.recovery.ReplicaManager;
 import io.cutline.cluster.recovery.StartCheck;
+import io.cutline.cluster.witness.Hearings;
+import io.cutline.cluster.witness.TestimonyCollector;
 import io.cutline.cluster.write.Documents;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.cpu.CpuScheduler;
@@ -45,6 +47,7 @@ import io.cutline.net.health.Detours;
 import io.cutline.net.health.PairDetours;
 import io.cutline.net.health.PeerHealth;
 import io.cutline.net.health.SecondClock;
+import io.cutline.net.relay.Tree;
 import io.cutline.net.transport.NettyTransport;
 import io.cutline.raft.RaftSettings;
 import io.cutline.raft.RatisHost;
@@ -174,10 +177,11 @@ public final class ClusterNode implements AutoCloseable {
                 catalog,
                 version -> catalog.spreadToWriters(version, Optional.empty(), config.writeLease()));
         Transport toLeaders = raft.withMailboxes(detours, detours::isOutOfReach);
+        LedgerChecks ledgerChecks = new LedgerChecks(detours.withoutPings(), catalog, catalog::leader);
         data = own(new DataService(
                 toLeaders,
                 catalog,
-                new LedgerChecks(detours.withoutPings(), catalog, catalog::leader).serving(metadata::confirmed, ledger),
+                ledgerChecks,
                 raft,
                 shardStore,
                 new WriteGate(config.data(), memory.child(MemoryUse.WRITES)),
@@ -190,6 +194,11 @@ public final class ClusterNode implements AutoCloseable {
                 health,
                 catalog,
                 memory.child(MemoryUse.HTTP_REQUESTS));
+        Scheduler witnesses = own(new ThreadScheduler("witnesses"));
+        Hearings hearings =
+                new Hearings(detours.withoutPings(), witnesses, documents.witness(), data::judge, Tree.DEFAULT);
+        ledgerChecks.serving(
+                new TestimonyCollector(hearings, metadata, witnesses)::hearAll, metadata::confirmed, ledger);
         shardStore.numberings().proposeThrough(documents::renumber);
         catalog.listen(discovery::update);
         catalog.listen(health::see);

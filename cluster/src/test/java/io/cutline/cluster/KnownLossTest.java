@@ -6,22 +6,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import io.cutline.cluster.data.LedgerChecks;
-import io.cutline.metadata.GroupInfo;
 import io.cutline.metadata.Health;
 import io.cutline.metadata.IndexInfo;
 import io.cutline.metadata.MetadataBlob;
+import io.cutline.raft.RaftReplica;
 import io.cutline.shard.Write;
 import io.cutline.shard.WriteResult;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -41,7 +37,7 @@ class KnownLossTest {
             cluster.createIndex("a", 1, replicas);
             cluster.write("a", 10);
             IndexInfo index = cluster.state().requireIndex("a");
-            WriteResult.Applied lost = loseAWrite(cluster, index);
+            long lost = loseAWrite(cluster, index);
 
             eventually().until(() -> complains(cluster, "has yet to show that it has every write"));
             CompletableFuture<Long> count = cluster.node(0).documents().count(index);
@@ -63,38 +59,22 @@ class KnownLossTest {
             cluster.awaitGreen();
             cluster.assertNothingLost("a");
             var next = (WriteResult.Applied) put(cluster.node(0)).join();
-            assertThat(next.version().seqNo()).isEqualTo(lost.version().seqNo());
-            assertThat(next.version().term()).isGreaterThan(lost.version().term());
+            assertThat(next.version().seqNo()).isEqualTo(lost);
+            assertThat(next.version().term()).isGreaterThanOrEqualTo(RaftReplica.firstTermOf(1));
         }
     }
 
-    /** Any third replica is away meanwhile. */
-    private static WriteResult.Applied loseAWrite(TestCluster cluster, IndexInfo index) throws IOException {
-        GroupInfo group = index.groups().getFirst();
-        int[] old =
-                group.members().stream().limit(2).mapToInt(TestCluster::number).toArray();
-        int[] away =
-                group.members().stream().skip(2).mapToInt(TestCluster::number).toArray();
+    /** Gives its number. Only the cut knows of it: a write that was really made would have a witness, as in {@link WitnessedLossTest}. */
+    private static long loseAWrite(TestCluster cluster, IndexInfo index) throws IOException {
+        int[] voters = index.groups().getFirst().members().stream()
+                .mapToInt(TestCluster::number)
+                .toArray();
         cluster.assertNothingLost("a");
-        cluster.crash(old);
-        Map<Integer, Path> disks = new HashMap<>();
-        for (int node : old) {
-            disks.put(node, cluster.copyDisk(node));
-        }
-        cluster.start(old).awaitGreen();
-        cluster.crash(away);
-        var lost = (WriteResult.Applied) put(cluster.node(old[0])).join();
-        cluster.floors.put(
-                index.uuid(),
-                new LedgerChecks.Floor(0, new long[] {lost.version().seqNo()}, List.of()));
-        cluster.crash(old);
-        for (int node : old) {
-            Path replica = cluster.folder(node, group);
-            IOUtils.rm(replica);
-            Files.move(disks.get(node).resolve(cluster.disk(node).relativize(replica)), replica);
-        }
-        cluster.start(old).start(away);
-        return lost;
+        long seqNo = cluster.count("a");
+        cluster.crash(voters);
+        cluster.floors.put(index.uuid(), new LedgerChecks.Floor(0, new long[] {seqNo}, List.of()));
+        cluster.start(voters);
+        return seqNo;
     }
 
     private static boolean complains(TestCluster cluster, String problem) {

@@ -84,6 +84,16 @@ public enum Timings {
         return millis(1000, 4000);
     }
 
+    /** Between the times at which nodes are asked what they have witnessed. Until then, that is only in their memory. */
+    public Duration betweenHearings() {
+        return millis(500, 2000);
+    }
+
+    /** How long replicas that have just opened wait for the word of a node that is listed as up. */
+    public Duration patienceWithWitness() {
+        return millis(1000, 3000);
+    }
+
     private Duration millis(long usual, long amongSmallNodes) {
         return Duration.ofMillis(this == DEFAULT ? usual : amongSmallNodes);
     }

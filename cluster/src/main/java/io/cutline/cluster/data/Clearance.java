@@ -1,31 +1,53 @@
 package io.cutline.cluster.data;
 
-import io.cutline.core.rpc.BootClock;
+import io.cutline.cluster.witness.Testimony;
+import io.cutline.cluster.witness.TestimonyCheck;
+import io.cutline.cluster.witness.Verdicts;
+import io.cutline.cluster.witness.WitnessedEntry;
+import io.cutline.metadata.GroupInfo;
 import io.cutline.metadata.IndexInfo;
 import io.cutline.metadata.MetadataView;
 import io.cutline.raft.RaftReplica;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
- * Whether one replica may serve documents when it leads. It must have been seen to hold all that the cuts have, by a ledger from after it opened
- * and after its last recovery election. Followers are checked too, so an ordinary election waits for no metadata. Thread-safe.
+ * Whether one replica may serve documents when it leads. It must have been seen to hold all that the cuts have and all that witnesses have seen, by an
+ * answer from after it opened and after its last recovery election. Followers are checked too, so an ordinary election waits for no metadata.
+ * Thread-safe.
  */
 final class Clearance {
+    /** A replica of that group, and what it has applied. */
+    record Subject(GroupInfo group, RaftReplica raft, Supplier<long[]> seqNos, Supplier<LogLineage> lineage) {}
+
+    /** How a replica stands with the ledger. */
+    private enum Standing {
+        UNHEARD,
+        BELOW_FLOOR,
+        AT_FLOOR
+    }
+
     private final LedgerChecks ledger;
     private final MetadataView catalog;
     private final IndexInfo opened;
-    private final GroupMachine machine;
+    private final Subject replica;
     private final RaftReplica raft;
-    private final long openedNanos = BootClock.nanoTime();
+    private final TestimonyCheck testimony;
+    private final long openedNanos;
     private volatile OptionalLong checkedNanos = OptionalLong.empty();
 
-    Clearance(LedgerChecks ledger, MetadataView catalog, IndexInfo opened, GroupMachine machine, RaftReplica raft) {
+    Clearance(LedgerChecks ledger, MetadataView catalog, IndexInfo opened, Subject replica) {
         this.ledger = ledger;
         this.catalog = catalog;
         this.opened = opened;
-        this.machine = machine;
-        this.raft = raft;
+        this.replica = replica;
+        raft = replica.raft();
+        testimony = new TestimonyCheck(raft, replica.lineage());
+        openedNanos = ledger.nanoTime();
     }
 
     /** The index as it is now, or as it was if it is gone. */
@@ -39,33 +61,63 @@ final class Clearance {
     /** Asks for the ledger if it must. Never waits. */
     boolean isGiven() {
         IndexInfo index = index();
-        return isChecked(index) && raft.status().term() >= RaftReplica.firstTermOf(index.epoch());
+        return standingIn(index) == Standing.AT_FLOOR
+                && testimony.isMet(index.epoch())
+                && raft.status().term() >= RaftReplica.firstTermOf(index.epoch());
     }
 
-    private boolean isChecked(IndexInfo index) {
+    /** Whether it may give its numbers for a cut. One below the cuts' own floor may, since that is how the assembler finds the loss. */
+    boolean speaksForCuts() {
+        IndexInfo index = index();
+        return standingIn(index) != Standing.UNHEARD && testimony.isMet(index.epoch());
+    }
+
+    /** If this replica leads, holds it to the testimony, and says what comes of that and of any that it had heard before. */
+    CompletableFuture<Verdicts> judge(Testimony heard) {
+        if (raft.role() != RaftReplica.Role.LEADER) {
+            return CompletableFuture.completedFuture(Verdicts.NONE);
+        }
+        IndexInfo index = index();
+        List<WitnessedEntry> held =
+                testimony.require(heard.about(replica.group().id()));
+        return testimony
+                .provesLoss(index, groupIn(index))
+                .thenApply(lost -> new Verdicts(
+                        held.isEmpty()
+                                ? Testimony.NONE
+                                : new Testimony(Map.of(replica.group().id(), held)),
+                        lost ? Map.of(index.uuid(), index.epoch()) : Map.of()));
+    }
+
+    private GroupInfo groupIn(IndexInfo index) {
+        return index.groupOf(replica.group().firstShard());
+    }
+
+    private Standing standingIn(IndexInfo index) {
         if (checkedNanos.stream().anyMatch(raft::hasKeptItsHistorySince)) {
-            return true;
+            return Standing.AT_FLOOR;
         }
         if (raft.role() == RaftReplica.Role.RECOVERING) {
-            return false;
+            return Standing.UNHEARD;
         }
         Optional<LedgerChecks.Heard> heard = ledger.newest()
                 .filter(answer ->
                         answer.askedNanos() > openedNanos && raft.hasKeptItsHistorySince(answer.askedNanos()));
         if (heard.isEmpty()) {
             ledger.ask();
-            return false;
+            return Standing.UNHEARD;
         }
+        testimony.require(heard.get().testimony().about(replica.group().id()));
         LedgerChecks.Floor floor = heard.get().floors().get(index.uuid());
-        boolean met = floor == null
-                || floor.isMetBy(
+        if (floor != null
+                && !floor.isMetBy(
                         index,
-                        index.groupOf(machine.group().firstShard()),
-                        machine.files().seqNos(),
-                        machine.lineage());
-        if (met) {
-            checkedNanos = OptionalLong.of(heard.get().askedNanos());
+                        groupIn(index),
+                        replica.seqNos().get(),
+                        replica.lineage().get())) {
+            return Standing.BELOW_FLOOR;
         }
-        return met;
+        checkedNanos = OptionalLong.of(heard.get().askedNanos());
+        return Standing.AT_FLOOR;
     }
 }

@@ -1,12 +1,17 @@
 package io.cutline.cluster.data;
 
 import io.cutline.cluster.disk.ReplicaFolder;
+import io.cutline.cluster.witness.PeerWitnesses;
+import io.cutline.cluster.witness.Testimony;
+import io.cutline.cluster.witness.Verdicts;
+import io.cutline.cluster.witness.WitnessedEntry;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.memory.MemoryPool;
 import io.cutline.core.rpc.BootClock;
 import io.cutline.core.rpc.ThreadScheduler;
 import io.cutline.core.rpc.Transport;
+import io.cutline.core.wire.WireLevel;
 import io.cutline.metadata.ClusterState;
 import io.cutline.metadata.GroupInfo;
 import io.cutline.metadata.IndexInfo;
@@ -44,6 +49,7 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
     private final String self;
     private final MetadataView catalog;
     private final LedgerChecks ledger;
+    private final PeerWitnesses peerWitnesses;
     private final RaftHost raftHost;
     private final ShardStore store;
     private final WriteGate gate;
@@ -80,13 +86,14 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
         this.self = transport.self();
         this.catalog = catalog;
         this.ledger = ledger;
+        this.peerWitnesses = new PeerWitnesses(transport, holds, catalog);
         this.raftHost = raftHost;
         this.store = store;
         this.gate = gate;
         this.memory = GroupMemory.in(pool);
         this.wallClock = wallClock;
         transport.serve(GroupCalls.STATUS, (_, group) -> CompletableFuture.completedFuture(leading(group)));
-        transport.serve(GroupCalls.REQUEST, (_, request) -> enqueue(request));
+        transport.serve(GroupCalls.REQUEST, this::enqueue);
         checkpoints = new Checkpoints(replicas::values, cpu, System::nanoTime);
         IdleHeap idleHeap = new IdleHeap(pool);
         diskGauge.repeat(GAUGE_DISK_EVERY, () -> {
@@ -118,9 +125,17 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
                     machine,
                     raft,
                     leader,
-                    new Clearance(ledger, catalog, index, machine, raft),
+                    new Clearance(
+                            ledger,
+                            catalog,
+                            index,
+                            new Clearance.Subject(
+                                    group, raft, () -> machine.files().seqNos(), machine::lineage)),
                     failed,
-                    closed -> replicas.remove(group.id(), closed));
+                    closed -> {
+                        replicas.remove(group.id(), closed);
+                        peerWitnesses.forget(group.id());
+                    });
             replicas.put(group.id(), replica);
             return replica;
         } catch (IOException | RuntimeException e) {
@@ -235,6 +250,15 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
                 .map(GroupReplica::lineage);
     }
 
+    /** What the replicas that lead here make of the testimony. One that its group has gone on without has no say. */
+    public CompletableFuture<Verdicts> judge(Testimony testimony) {
+        ClusterState state = catalog.state();
+        return replicas.values().stream()
+                .filter(replica -> !replica.wasGivenUpIn(state, self))
+                .map(replica -> replica.judge(testimony).exceptionally(_ -> Verdicts.NONE))
+                .reduce(CompletableFuture.completedFuture(Verdicts.NONE), (a, b) -> a.thenCombine(b, Verdicts::plus));
+    }
+
     /** How often a leader here has declined to vouch for an instant. */
     public long refusals() {
         return refusals.sum();
@@ -246,16 +270,16 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
                 .orElseGet(GroupCalls.Leading.No::new);
     }
 
-    private CompletableFuture<GroupCalls.Reply> enqueue(GroupCalls.Request request) {
+    private CompletableFuture<GroupCalls.Reply> enqueue(String from, GroupCalls.Request request) {
         GroupReplica replica = replicas.get(request.group());
         if (replica == null) {
             return CompletableFuture.completedFuture(new GroupCalls.Reply.NotLeader());
         }
         if (request.operation() instanceof GroupCalls.Operation.Apply) {
-            return answer(replica, request);
+            return answer(replica, from, request);
         }
         try {
-            return CompletableFuture.supplyAsync(() -> answer(replica, request), reads)
+            return CompletableFuture.supplyAsync(() -> answer(replica, from, request), reads)
                     .thenCompose(reply -> reply);
         } catch (RejectedExecutionException e) {
             return CompletableFuture.completedFuture(
@@ -267,7 +291,8 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
      * No quorum knows that all of it was given up, so every answer needs the write lease. The check that counts comes last, as the
      * node may hang at any step before. The first only keeps writes that could not be acknowledged out of the log.
      */
-    private CompletableFuture<GroupCalls.Reply> answer(GroupReplica replica, GroupCalls.Request request) {
+    private CompletableFuture<GroupCalls.Reply> answer(GroupReplica replica, String from, GroupCalls.Request request) {
+        int epoch = replica.epoch();
         Optional<String> fence = catalog.holdsWriteLease()
                 ? fence(replica, request.group(), catalog.state())
                 : Optional.of(MetadataView.describeLapse(self));
@@ -276,12 +301,28 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
         }
         return replica.answer(
                 request,
-                reply -> catalog.writeLeased().thenApply(state -> {
-                    fence(replica, request.group(), state).ifPresent(reason -> {
-                        throw ErrorCode.UNAVAILABLE.error(reason);
-                    });
-                    return reply;
-                }));
+                unseen -> witnessed(unseen, replica, epoch, from)
+                        .thenCompose(reply -> catalog.writeLeased().thenApply(state -> {
+                            fence(replica, request.group(), state).ifPresent(reason -> {
+                                throw ErrorCode.UNAVAILABLE.error(reason);
+                            });
+                            return reply;
+                        })));
+    }
+
+    /** Names the entry that a result rests on, for its sender to witness. An only voter's own node is no witness, so a peer is told first. */
+    private CompletableFuture<GroupCalls.Reply> witnessed(
+            GroupCalls.Reply reply, GroupReplica replica, int epoch, String from) {
+        LogLineage.Mark last = replica.lineage().last();
+        if (!(reply instanceof GroupCalls.Reply.Done done)
+                || last.equals(LogLineage.Mark.NONE)
+                || !WireLevel.allows(9)) {
+            return CompletableFuture.completedFuture(reply);
+        }
+        WitnessedEntry entry = new WitnessedEntry(epoch, last);
+        return from.equals(self) && replica.raft().status().members().size() == 1
+                ? peerWitnesses.tell(replica.groupId(), entry).thenApply(_ -> done.reaching(entry))
+                : CompletableFuture.completedFuture(done.reaching(entry));
     }
 
     /** Why this state lets the replica serve nothing. One that is given up closes only a moment after the news. */

@@ -1,5 +1,6 @@
 package io.cutline.cluster.data;
 
+import io.cutline.cluster.witness.WitnessedEntry;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.rpc.Rpc;
@@ -111,13 +112,13 @@ public final class GroupCalls {
                 Result result,
                 long appliedIndex,
                 @Since(8) @Added(tag = 0, skippable = true) Optional<LeaderTime> now,
-                @Since(9) @Added(tag = 20, skippable = true) Optional<LogLineage.Mark> reached)
+                @Since(9) @Added(tag = 20, skippable = true) Optional<WitnessedEntry> reached)
                 implements Reply {
             Done(Result result, long appliedIndex, Optional<LeaderTime> now) {
                 this(result, appliedIndex, now, Optional.empty());
             }
 
-            Done reaching(LogLineage.Mark entry) {
+            Done reaching(WitnessedEntry entry) {
                 return new Done(result, appliedIndex, now, Optional.of(entry));
             }
 

@@ -1,5 +1,7 @@
 package io.cutline.cluster.data;
 
+import io.cutline.cluster.witness.Testimony;
+import io.cutline.cluster.witness.Verdicts;
 import io.cutline.core.ErrorCode;
 import io.cutline.metadata.ClusterState;
 import io.cutline.metadata.GroupInfo;
@@ -10,12 +12,17 @@ import io.cutline.shard.Shard;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** This node's replica of one group: its shards, and its member of the Raft group that feeds them. */
 public final class GroupReplica implements Replica, Checkpoints.Target {
+    private static final Logger LOG = LoggerFactory.getLogger(GroupReplica.class);
+
     private final IndexInfo index;
     private final GroupMachine machine;
     private final RaftReplica raft;
@@ -101,7 +108,32 @@ public final class GroupReplica implements Replica, Checkpoints.Target {
     }
 
     CompletableFuture<Optional<Timeline.Vouched>> committedAt(long early, long late) {
-        return leader.committedAt(early, late);
+        return clearance.speaksForCuts()
+                ? leader.committedAt(early, late)
+                : CompletableFuture.completedFuture(Optional.empty());
+    }
+
+    /** As {@link Clearance#judge}. */
+    CompletableFuture<Verdicts> judge(Testimony testimony) {
+        return clearance.judge(testimony).thenApply(verdicts -> {
+            if (!verdicts.lostEpochs().isEmpty() && !clearance.index().lostWrites()) {
+                LOG.error(
+                        "Group {} of index [{}] has gone back: it ends at {}, and lacks an entry that clients were answered from",
+                        groupId(),
+                        index.name(),
+                        lineage().last());
+            }
+            return verdicts;
+        });
+    }
+
+    UUID groupId() {
+        return machine.group().id();
+    }
+
+    /** That of its index, by this node's state. */
+    int epoch() {
+        return clearance.index().epoch();
     }
 
     /** Whether the group has gone on without this replica since it was opened. Its numbers then belong to an earlier epoch. */

@@ -1,8 +1,12 @@
 package io.cutline.cluster.data;
 
+import io.cutline.cluster.witness.Testimony;
 import io.cutline.core.rpc.BootClock;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Transport;
+import io.cutline.core.wire.Added;
+import io.cutline.core.wire.Since;
+import io.cutline.metadata.ClusterState;
 import io.cutline.metadata.GroupInfo;
 import io.cutline.metadata.IndexInfo;
 import io.cutline.metadata.MetadataView;
@@ -22,7 +26,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * Fetches what the cuts have held, from the metadata's leader, for this node's replicas to be checked against. An old disk looks sound to an only
+ * Fetches what the cuts have held and what witnesses have seen, from the metadata's leader, for this node's replicas to be checked against. An old disk looks sound to an only
  * replica, and so do two to a group of three. One call serves every replica that is waiting. Thread-safe.
  */
 public final class LedgerChecks {
@@ -67,12 +71,21 @@ public final class LedgerChecks {
         Map<UUID, Floor> floorsIn(byte[] ledger);
     }
 
-    record Question(Set<UUID> indices) {}
+    record Question(
+            Set<UUID> indices,
+            @Since(9) @Added(tag = 0, skippable = true) Set<UUID> groups) {
+        /** A node that has yet to hear of wire level 9 names no groups. */
+        boolean isAbout(UUID group) {
+            return groups.isEmpty() || groups.contains(group);
+        }
+    }
 
-    record Answer(Map<UUID, Floor> floors) {}
+    record Answer(
+            Map<UUID, Floor> floors,
+            @Since(9) @Added(tag = 0, skippable = true) Optional<Testimony> testimony) {}
 
-    /** The ledger as it was at some time after {@code askedNanos}. */
-    record Heard(long askedNanos, Map<UUID, Floor> floors) {}
+    /** The ledger as it was at some time after {@code askedNanos}, and the testimony of a hearing that began after then. */
+    record Heard(long askedNanos, Map<UUID, Floor> floors, Testimony testimony) {}
 
     private static final Rpc<Question, Answer> FLOORS =
             Rpc.of("group.floors", Rpc.Lane.CONTROL, Question.class, Answer.class);
@@ -99,16 +112,37 @@ public final class LedgerChecks {
         this.metadataLeader = metadataLeader;
     }
 
-    /** @param ledger gives every post that was committed before the call, or fails */
+    /** For a cluster without witnesses. */
     public LedgerChecks serving(Supplier<CompletableFuture<byte[]>> ledger, Reader reader) {
+        return serving(() -> CompletableFuture.completedFuture(Testimony.NONE), ledger, reader);
+    }
+
+    /**
+     * @param witnesses hears every node that is up, and gives all that is stored then
+     * @param ledger gives every post that was committed before the call, or fails. So it also shows that this node led during the hearing
+     */
+    public LedgerChecks serving(
+            Supplier<CompletableFuture<Testimony>> witnesses,
+            Supplier<CompletableFuture<byte[]>> ledger,
+            Reader reader) {
         transport.serve(
                 FLOORS,
-                (_, question) -> ledger.get().thenApply(bytes -> {
-                    Map<UUID, Floor> floors = new HashMap<>(reader.floorsIn(bytes));
-                    floors.keySet().retainAll(question.indices());
-                    return new Answer(floors);
-                }));
+                (_, question) -> witnesses
+                        .get()
+                        .thenCompose(testimony -> ledger.get().thenApply(bytes -> {
+                            Map<UUID, Floor> floors = new HashMap<>(reader.floorsIn(bytes));
+                            floors.keySet().retainAll(question.indices());
+                            return new Answer(
+                                    floors,
+                                    Optional.of(testimony.filter((group, _) -> question.isAbout(group)))
+                                            .filter(own -> !own.isEmpty()));
+                        })));
         return this;
+    }
+
+    /** On the clock of {@link Heard#askedNanos}. */
+    long nanoTime() {
+        return clock.getAsLong();
     }
 
     Optional<Heard> newest() {
@@ -124,13 +158,19 @@ public final class LedgerChecks {
         }
         repeats = call.state() == Future.State.SUCCESS ? 0 : repeats + 1;
         askedNanos = now;
-        Set<UUID> indices = catalog.state().indices().values().stream()
+        ClusterState state = catalog.state();
+        Set<UUID> indices = state.indices().values().stream()
                 .filter(index -> !index.groupsOn(transport.self()).isEmpty())
                 .map(IndexInfo::uuid)
                 .collect(Collectors.toSet());
+        Set<UUID> groups = state.dataGroups()
+                .filter(group -> group.isOn(transport.self()))
+                .map(GroupInfo::id)
+                .collect(Collectors.toSet());
         call = transport
-                .call(leader.get(), FLOORS, new Question(indices), TIMEOUT)
-                .thenAccept(answer -> hear(new Heard(now, answer.floors())));
+                .call(leader.get(), FLOORS, new Question(indices, groups), TIMEOUT)
+                .thenAccept(answer ->
+                        hear(new Heard(now, answer.floors(), answer.testimony().orElse(Testimony.NONE))));
     }
 
     /** Hundreds of small nodes ask at once when an index opens, and must not ask the more for having swamped the leader. */

@@ -1,5 +1,6 @@
 package io.cutline.cluster.meta;
 
+import io.cutline.cluster.witness.Testimony;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.wire.Added;
@@ -38,6 +39,11 @@ final class MetadataMachine implements Machine {
     @Tag(0)
     record Post(byte[] value) implements Entry {}
 
+    /** Adds to the testimony, and drops whatever of it no longer binds. */
+    @Since(9)
+    @Tag(20)
+    record Testify(Testimony more) implements Entry {}
+
     /**
      * A request that is logged twice is applied once, and has the same outcome both times.
      *
@@ -71,13 +77,19 @@ final class MetadataMachine implements Machine {
     @Tag(1)
     record Refused(ErrorCode code, String message) implements Outcome {}
 
-    record Checkpoint(Position position, ClusterState state, byte[] metadataBlob, Map<UUID, Outcome> outcomes) {}
+    record Checkpoint(
+            Position position,
+            ClusterState state,
+            byte[] metadataBlob,
+            Map<UUID, Outcome> outcomes,
+            @Since(9) @Added(tag = 20, skippable = true) Optional<Testimony> testimony) {}
 
     private final Path folder;
     private final Runnable onChange;
     private final SequencedMap<UUID, Outcome> outcomes = new LinkedHashMap<>();
     private volatile ClusterState state = ClusterState.EMPTY;
     private volatile byte[] metadataBlob = new byte[0];
+    private volatile Testimony testimony = Testimony.NONE;
     private volatile Position durable = Position.NONE;
     private int entriesSinceCheckpoint;
 
@@ -96,11 +108,19 @@ final class MetadataMachine implements Machine {
         return metadataBlob;
     }
 
+    Testimony testimony() {
+        return testimony;
+    }
+
     @Override
     public Object apply(Position position, byte[] entry) {
         Outcome outcome = switch (Entry.ENCODING.decode(entry)) {
             case Post(byte[] value) -> {
                 metadataBlob = value;
+                yield new Done(state.version());
+            }
+            case Testify(Testimony more) -> {
+                testimony = testimony.plus(more).bindingIn(state);
                 yield new Done(state.version());
             }
             case Request(UUID id, Command command, long reign, var _, long resentAfter) ->
@@ -152,7 +172,9 @@ final class MetadataMachine implements Machine {
     private synchronized void checkpoint(Position position) {
         try {
             CheckedFile.write(
-                    folder.resolve(FILE), Checkpoint.class, new Checkpoint(position, state, metadataBlob, outcomes));
+                    folder.resolve(FILE),
+                    Checkpoint.class,
+                    new Checkpoint(position, state, metadataBlob, outcomes, Optional.of(testimony)));
             durable = position;
         } catch (IOException e) {
             LOG.warn("Could not checkpoint the metadata, so its log grows: {}", e.toString());
@@ -162,6 +184,7 @@ final class MetadataMachine implements Machine {
     private void restore(Checkpoint checkpoint) {
         state = checkpoint.state();
         metadataBlob = checkpoint.metadataBlob();
+        testimony = checkpoint.testimony().orElse(Testimony.NONE);
         outcomes.clear();
         outcomes.putAll(checkpoint.outcomes());
         durable = checkpoint.position();

@@ -1,5 +1,6 @@
 package io.cutline.cluster.meta;
 
+import io.cutline.cluster.witness.Testimony;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.metadata.ClusterState;
@@ -38,6 +39,10 @@ public final class MetadataReplica implements Replica {
 
     byte[] metadataBlob() {
         return machine.metadataBlob();
+    }
+
+    Testimony testimony() {
+        return machine.testimony();
     }
 
     OptionalLong leadingTerm() {

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,7 +38,8 @@ public final class MetadataSalvage {
         CheckedFile.write(
                 into.resolve("checkpoint"),
                 MetadataMachine.Checkpoint.class,
-                new MetadataMachine.Checkpoint(start, base, machine.metadataBlob(), Map.of()));
+                new MetadataMachine.Checkpoint(
+                        start, base, machine.metadataBlob(), Map.of(), Optional.of(machine.testimony())));
         log(into, group).beginAfter(start, List.of(self));
     }
 

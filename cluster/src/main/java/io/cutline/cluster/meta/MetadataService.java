@@ -1,9 +1,12 @@
 package io.cutline.cluster.meta;
 
 import io.cutline.cluster.disk.ReplicaFolder;
+import io.cutline.cluster.witness.Testimony;
+import io.cutline.cluster.witness.TestimonyLog;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
+import io.cutline.metadata.ClusterState;
 import io.cutline.metadata.Doubt;
 import io.cutline.metadata.GroupInfo;
 import io.cutline.metadata.IndexInfo;
@@ -26,7 +29,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Answers for the metadata whenever this node's replica leads it. */
-public final class MetadataService implements MetadataBlob {
+public final class MetadataService implements MetadataBlob, TestimonyLog {
     private static final Logger LOG = LoggerFactory.getLogger(MetadataService.class);
 
     private final RaftHost host;
@@ -214,6 +217,22 @@ public final class MetadataService implements MetadataBlob {
                             return open.metadataBlob();
                         },
                         Thread::startVirtualThread);
+    }
+
+    @Override
+    public ClusterState appliedState() {
+        return replica.map(MetadataReplica::state).orElse(ClusterState.EMPTY);
+    }
+
+    @Override
+    public Testimony testimony() {
+        return replica.map(MetadataReplica::testimony).orElse(Testimony.NONE);
+    }
+
+    @Override
+    public CompletableFuture<?> store(long term, Testimony more) {
+        return replica.map(open -> open.submit(term, new MetadataMachine.Testify(more)))
+                .orElseGet(() -> CompletableFuture.failedFuture(MetadataLeader.deposed()));
     }
 
     @Override

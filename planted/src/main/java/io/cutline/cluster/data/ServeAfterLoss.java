@@ -1,5 +1,6 @@
 package io.cutline.cluster.data;
 
+import io.cutline.cluster.witness.TestimonyCheck;
 import io.cutline.metadata.GroupInfo;
 import io.cutline.metadata.IndexInfo;
 import io.cutline.planted.StandIn;
@@ -11,6 +12,11 @@ public final class ServeAfterLoss {
     @StandIn(in = Clearance.class)
     static boolean isMetBy(
             LedgerChecks.Floor floor, IndexInfo index, GroupInfo group, long[] seqNos, LogLineage lineage) {
+        return true;
+    }
+
+    @StandIn(in = Clearance.class)
+    static boolean isMet(TestimonyCheck check, int epoch) {
         return true;
     }
 }

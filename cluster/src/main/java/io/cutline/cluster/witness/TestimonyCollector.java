@@ -1,0 +1,131 @@
+package io.cutline.cluster.witness;
+
+import io.cutline.core.ErrorCode;
+import io.cutline.core.rpc.Scheduler;
+import io.cutline.core.wire.WireLevel;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.IndexInfo;
+import io.cutline.metadata.Timings;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Holds {@link Hearings} while this node leads the metadata, one at a time, and stores what witnesses say, whether or not cuts are made. It shows each
+ * stored entry to its group's leader until one has it, so that a witness who was away is believed too. Runs on the scheduler's thread.
+ */
+public final class TestimonyCollector {
+    private static final int WIRE_LEVEL = 9;
+
+    private final Hearings hearings;
+    private final TestimonyLog log;
+    private final Scheduler scheduler;
+
+    /** For those who wait for a hearing that has yet to begin. */
+    private CompletableFuture<Void> next = new CompletableFuture<>();
+
+    private boolean isAwaited;
+    private boolean isUnderWay;
+    private Hearings.Id last = new Hearings.Id(-1, 0);
+    private Optional<Hearings.Stored> stored = Optional.empty();
+
+    /** What is stored, and no leader of its group has been found to have in this term of the metadata. */
+    private Testimony unjudged = Testimony.NONE;
+
+    public TestimonyCollector(Hearings hearings, TestimonyLog log, Scheduler scheduler) {
+        this.hearings = hearings;
+        this.log = log;
+        this.scheduler = scheduler;
+        scheduler.repeat(() -> Timings.of(log.appliedState()).betweenHearings(), this::begin);
+    }
+
+    /**
+     * All that binds of the stored testimony, after a hearing that began after this call. A node that is listed as up is waited for, though not for
+     * long. Fails unless this node has led the metadata meanwhile, which the caller must yet confirm. Any thread may call it.
+     */
+    public CompletableFuture<Testimony> hearAll() {
+        return CompletableFuture.completedFuture(null)
+                .thenComposeAsync(
+                        _ -> {
+                            CompletableFuture<Void> hearing = next;
+                            isAwaited = true;
+                            begin();
+                            return hearing;
+                        },
+                        scheduler)
+                .thenApply(_ -> log.testimony().bindingIn(log.appliedState()));
+    }
+
+    private void begin() {
+        if (isUnderWay) {
+            return;
+        }
+        CompletableFuture<Void> hearing = next;
+        next = new CompletableFuture<>();
+        isAwaited = false;
+        isUnderWay = true;
+        CompletableFuture.completedFuture(log.leadingTerm())
+                .thenCompose(this::hear)
+                .whenCompleteAsync(
+                        (_, failure) -> {
+                            isUnderWay = false;
+                            if (failure == null) {
+                                hearing.complete(null);
+                            } else {
+                                hearing.completeExceptionally(failure);
+                            }
+                            if (isAwaited) {
+                                begin();
+                            }
+                        },
+                        scheduler);
+    }
+
+    private CompletableFuture<Void> hear(OptionalLong leading) {
+        ClusterState state = log.appliedState();
+        if (leading.isEmpty()) {
+            return CompletableFuture.failedFuture(ErrorCode.UNAVAILABLE.error("this node does not lead the metadata"));
+        }
+        if (!WireLevel.allows(WIRE_LEVEL) || state.indices().values().stream().noneMatch(IndexInfo::open)) {
+            return CompletableFuture.completedFuture(null);
+        }
+        long term = leading.getAsLong();
+        unjudged = (term == last.term() ? unjudged : log.testimony()).bindingIn(state);
+        Hearings.Id id = new Hearings.Id(term, last.number() + 1);
+        last = id;
+        List<String> up = state.nodes().keySet().stream().filter(state::isUp).toList();
+        Hearings.Question question = new Hearings.Question(
+                id, Timings.of(state).patienceWithWitness().toNanos(), stored, List.of(), byVoter(state));
+        return hearings.ask(up, question).thenCompose(answer -> conclude(id, answer));
+    }
+
+    private Map<String, Testimony> byVoter(ClusterState state) {
+        Map<String, Map<UUID, List<WitnessedEntry>>> own = new LinkedHashMap<>();
+        state.dataGroups()
+                .filter(group -> !unjudged.about(group.id()).isEmpty())
+                .forEach(group -> group.voterHosts()
+                        .forEach(node -> own.computeIfAbsent(node, _ -> new LinkedHashMap<>())
+                                .put(group.id(), unjudged.about(group.id()))));
+        Map<String, Testimony> byVoter = new LinkedHashMap<>();
+        own.forEach((node, entries) -> byVoter.put(node, new Testimony(entries)));
+        return byVoter;
+    }
+
+    private CompletableFuture<Void> conclude(Hearings.Id id, Hearings.Answer answer) {
+        ClusterState state = log.appliedState();
+        state.indices().values().stream()
+                .filter(index -> !index.lostWrites()
+                        && answer.verdicts().lostEpochs().getOrDefault(index.uuid(), -1) == index.epoch())
+                .forEach(index -> log.noteLoss(id.term(), index));
+        // A deposed leader's state may lack an index or an epoch, so only the log may find that an entry does not bind.
+        Testimony news = answer.testimony().minus(log.testimony());
+        unjudged = unjudged.minus(answer.verdicts().held()).plus(news);
+        CompletableFuture<?> storing =
+                news.isEmpty() ? CompletableFuture.completedFuture(null) : log.store(id.term(), news);
+        return storing.thenRunAsync(() -> stored = Optional.of(new Hearings.Stored(id, answer.unheard())), scheduler);
+    }
+}
