@@ -11,6 +11,7 @@ import io.cutline.metadata.IndexInfo;
 import io.cutline.metadata.MetadataView;
 import io.cutline.shard.Shard;
 import io.cutline.shard.join.NumberSource;
+import io.cutline.shard.join.Origin;
 import io.cutline.shard.numbering.KeysByNumber;
 import io.cutline.shard.numbering.NumberingName;
 import io.cutline.shard.numbering.Numberings;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -118,9 +120,19 @@ final class KeyLookupService implements NumberSource {
         return new Inquiry<>(ranges, RENUMBERING, MANY_NUMBERS.value(), Renumbered::answers, Renumbering::to).start();
     }
 
+    /** A node that has yet to hear of any index knows of no deletion. */
+    @Override
+    public boolean isDeleted(Origin origin) {
+        return !catalog.state().indices().isEmpty() && indexOf(origin.index()).isEmpty();
+    }
+
     private Optional<IndexInfo> indexOf(Range range) {
+        return indexOf(range.name().index());
+    }
+
+    private Optional<IndexInfo> indexOf(UUID uuid) {
         return catalog.state().indices().values().stream()
-                .filter(index -> index.uuid().equals(range.name().index()))
+                .filter(index -> index.uuid().equals(uuid))
                 .findAny();
     }
 

@@ -26,11 +26,14 @@ record Precedence(
     private static final int HEAP_SHARE = 3;
     static final int TICKS_WITHOUT_HEAP = 60;
 
-    /** Drops the largest projection that is idle or, for a join index, that has no origin. False if there is none worth dropping. */
-    boolean evict(boolean forJoin) {
+    /**
+     * Drops the largest projection that is idle or, for a join index, that has no origin or that it supersedes. False if there is none
+     * worth dropping.
+     */
+    boolean evictFor(ProjectionDemand wanted) {
         Optional<ProjectionDemand> largest = Stream.concat(plain.stream(), joined.stream())
-                .filter(demand ->
-                        demand.idleTicks() > ProjectionDemand.TICKS_UNTIL_IDLE || (forJoin && demand.learner == null))
+                .filter(demand -> demand.idleTicks() > ProjectionDemand.TICKS_UNTIL_IDLE
+                        || (wanted.learner != null && (demand.learner == null || wanted.supersedes(demand))))
                 .filter(demand -> demand.keeper.offHeapBytes() > workshop.pool().limitBytes() / EVICTED_SHARE)
                 .max(Comparator.comparingLong(demand -> demand.keeper.offHeapBytes()));
         largest.ifPresent(Precedence::evict);

@@ -30,7 +30,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
@@ -59,6 +59,11 @@ final class ProjectionDemand {
     private static final int JOINED_ROWS_PER_TICK = 1 << 19;
 
     private static final int MOST_TICKS_BEFORE_JOIN_INDEX = 4;
+
+    /** A join index is superseded once joins by its key have asked for another so often, and for it not in so many ticks. */
+    private static final int JOINS_OF_SUCCESSOR = 32;
+
+    private static final int TICKS_UNTIL_SUPERSEDED = 30;
 
     private static final int TICKS_UNTIL_AWAITED = 2;
     private static final int SCANS_OF_TAKEOVER = 200;
@@ -123,6 +128,12 @@ final class ProjectionDemand {
 
     private volatile long namedAtTick;
 
+    /** Lists of keys ask for a join index too, but only joins count here. */
+    private volatile long joinedAtTick;
+
+    /** How many joins have had to do without it. */
+    private final AtomicLong joinsWithout = new AtomicLong();
+
     private long chargedBytes;
     private final AtomicLong served = new AtomicLong();
     private final long firstAskedAtTick;
@@ -135,17 +146,18 @@ final class ProjectionDemand {
             SharedField key,
             KeyTranslator learner,
             Semaphore builder,
-            BooleanSupplier evict) {
+            Predicate<ProjectionDemand> evictFor) {
         this.workshop = workshop;
         this.index = index;
         this.key = key;
         this.learner = learner;
         this.builder = builder;
         wanted = new WantedColumns(workshop.cache());
-        keeper = new ProjectionMaintainer(workshop, index, key, wanted, learner, evict);
+        keeper = new ProjectionMaintainer(workshop, index, key, wanted, learner, () -> evictFor.test(this));
         followedAtNanos = workshop.nanoTime().getAsLong();
         firstAskedAtTick = workshop.tick();
         sufficedAtTick = firstAskedAtTick;
+        joinedAtTick = firstAskedAtTick;
         askedAtTick = workshop.tick();
         long rows = Workshop.rowsOf(workshop.shardsOf(index, key));
         large = rows >= workshop.manyRows();
@@ -159,6 +171,10 @@ final class ProjectionDemand {
     }
 
     void noteNamed(List<KeyTranslator> learners, List<List<Extent>> extents) {
+        joinedAtTick = workshop.tick();
+        if (keeper.projection().isEmpty()) {
+            joinsWithout.incrementAndGet();
+        }
         for (int i = 0; large && i < learners.size(); i++) {
             named.put(learners.get(i), extents.get(i));
             namedAtTick = workshop.tick();
@@ -213,6 +229,13 @@ final class ProjectionDemand {
                 heapBytes(),
                 learner == null ? 0 : savedBytes,
                 learner != null && learner.isFull() ? Optional.of("has no heap for its keys") : keeper.problem());
+    }
+
+    /** Whether the joins by another join index's key have turned to this one's origin, as they do when an alias moves. */
+    boolean supersedes(ProjectionDemand other) {
+        return key.equals(other.key)
+                && joinsWithout.get() >= JOINS_OF_SUCCESSOR
+                && joinedAtTick - other.joinedAtTick > TICKS_UNTIL_SUPERSEDED;
     }
 
     boolean isLarge() {
@@ -488,6 +511,7 @@ final class ProjectionDemand {
     /** Frees the projection as soon as no scan is reading it. */
     void drop() {
         drops.incrementAndGet();
+        joinsWithout.set(0);
         keeper.replace(null);
         charge();
     }

@@ -135,7 +135,7 @@ public final class Projections implements AutoCloseable {
                 own = plain.computeIfAbsent(
                         need.key(),
                         key -> new ProjectionDemand(
-                                workshop, indexOf(readers), key, null, plainBuilder, () -> precedence.evict(false)));
+                                workshop, indexOf(readers), key, null, plainBuilder, precedence::evictFor));
             }
         }
         return Optional.ofNullable(own);
@@ -323,7 +323,7 @@ public final class Projections implements AutoCloseable {
         return joined.computeIfAbsent(
                 new Joint(learner.field(), learner.origin()),
                 _ -> new ProjectionDemand(
-                        workshop, index, learner.field(), learner, joinBuilder, () -> precedence.evict(true)));
+                        workshop, index, learner.field(), learner, joinBuilder, precedence::evictFor));
     }
 
     /** What the join index that follows this learner has. */
@@ -383,7 +383,7 @@ public final class Projections implements AutoCloseable {
         Set<KeyTranslator> needed = joined.values().stream()
                 .flatMap(demand -> Stream.concat(Stream.of(demand.learner), demand.wanted.links().stream()))
                 .collect(Collectors.toSet());
-        learners.values().removeIf(learner -> !learner.maintain(needed.contains(learner)));
+        learners.values().removeIf(learner -> isOrphan(learner) || !learner.maintain(needed.contains(learner)));
         learners.values().stream()
                 .collect(Collectors.groupingBy(
                         KeyTranslator::field, Collectors.summingLong(KeyTranslator::numbersInUse)))
@@ -407,6 +407,10 @@ public final class Projections implements AutoCloseable {
         plain.values().removeIf(demand -> !demand.maintain());
         chargeLearners();
         saved.ifPresent(SavedJoins::maintain);
+    }
+
+    private boolean isOrphan(KeyTranslator learner) {
+        return source != null && source.isDeleted(learner.origin());
     }
 
     private synchronized void chargeLearners() {

@@ -57,6 +57,7 @@ public final class PlainOrigin implements NumberSource {
     private final List<List<Epoch>> epochs = new ArrayList<>();
 
     private volatile boolean down;
+    private volatile boolean deleted;
     private int numbersSpelled;
 
     public PlainOrigin(Column key, int shards, RandomGenerator random, Supplier<List<Object>> keysOfShard) {
@@ -66,6 +67,10 @@ public final class PlainOrigin implements NumberSource {
             List<Object> keys = new ArrayList<>(keysOfShard.get());
             epochs.add(new ArrayList<>(List.of(new Epoch(nameOf(shard, 1, keys), keys, null, null))));
         }
+    }
+
+    public void delete() {
+        deleted = true;
     }
 
     public static boolean isSame(Object one, Object other) {
@@ -244,6 +249,11 @@ public final class PlainOrigin implements NumberSource {
                 .findAny()
                 .orElseThrow();
         return new NumberSource() {
+            @Override
+            public boolean isDeleted(Origin origin) {
+                return origins.stream().anyMatch(one -> one.deleted && one.origin.equals(origin));
+            }
+
             @Override
             public CompletableFuture<List<Optional<KeysByNumber>>> spell(List<Range> ranges) {
                 return owner.apply(ranges).spell(ranges);

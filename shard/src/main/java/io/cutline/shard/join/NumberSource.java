@@ -13,6 +13,11 @@ public interface NumberSource {
     /** The numbers from one up to another. An answer may stop short. */
     record Range(NumberingName name, int from, int to) {}
 
+    /** Whether its index is gone, as far as this node knows. Only a cache may be dropped on this word. */
+    default boolean isDeleted(Origin origin) {
+        return false;
+    }
+
     CompletableFuture<List<Optional<KeysByNumber>>> spell(List<Range> ranges);
 
     CompletableFuture<List<Optional<Renumbering>>> renumbering(List<Range> ranges);

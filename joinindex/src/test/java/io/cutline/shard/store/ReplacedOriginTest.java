@@ -1,0 +1,132 @@
+package io.cutline.shard.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.cutline.core.expr.Expr;
+import io.cutline.shard.join.IndexJoin;
+import io.cutline.shard.join.Origin;
+import io.cutline.shard.join.PlainOrigin;
+import io.cutline.shard.join.ProjectionState;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The small side of a join is loaded anew under another name, as in a reload by alias. */
+class ReplacedOriginTest {
+    private static final int ROWS = 50_000;
+    private static final long ROOMY = 1 << 26;
+
+    private final PlainOrigin successor = new PlainOrigin(
+            OneShard.COLUMNS.get(1),
+            1,
+            new SplittableRandom(2),
+            () -> IntStream.range(0, JoinedShards.KEYS)
+                    .<Object>mapToObj(n -> "k" + n)
+                    .toList());
+
+    @TempDir
+    Path root;
+
+    @Test
+    void theJoinIndexOfADeletedOriginGivesBackItsMemoryAndItsFiles() throws IOException {
+        try (JoinedShards node = built("node", ROOMY)) {
+            node.pass(8);
+            assertThat(node.savedFiles()).isNotEmpty();
+            node.origin.delete();
+            node.pass(1);
+            assertThat(node.store.joinIndices().states()).isEmpty();
+            assertThat(node.store.offHeapBytes()).isLessThan(ROWS);
+            node.pass(700);
+            assertThat(node.savedFiles()).isEmpty();
+        }
+    }
+
+    @Test
+    void oneThatNoJoinNamesAnyMoreGivesItsRoomToItsSuccessor() throws IOException {
+        try (JoinedShards node = built("node", roomForOne())) {
+            askFirst(node, joinWithSuccessor());
+            for (int second = 0; second < 120 && !node.answers(joinWithSuccessor()); second++) {
+                node.pass(1);
+            }
+            assertThat(ready(node)).containsExactly(successor.origin);
+        }
+    }
+
+    @Test
+    void oneThatJoinsStillUseKeepsItsRoom() throws IOException {
+        try (JoinedShards node = built("node", roomForOne())) {
+            askFirst(node, joinWithSuccessor());
+            for (int second = 0; second < 120; second++) {
+                assertThat(node.answers(joinWithSuccessor())).isFalse();
+                assertThat(second % 10 != 0 || node.answers(node.everything())).isTrue();
+                node.pass(1);
+            }
+            assertThat(ready(node)).containsExactly(node.origin.origin);
+        }
+    }
+
+    @Test
+    void aSingleJoinWithAnotherOriginTakesNothingFromAQuietOne() throws IOException {
+        try (JoinedShards node = built("node", roomForOne())) {
+            askFirst(node, joinWithSuccessor());
+            node.pass(120);
+            assertThat(ready(node)).containsExactly(node.origin.origin);
+        }
+    }
+
+    /** A build needs more than what it leaves. This is the least that does, in steps of half a join index. */
+    private long roomForOne() throws IOException {
+        long step;
+        try (JoinedShards node = built("roomy", ROOMY)) {
+            step = node.store.joinIndices().states().getFirst().offHeapBytes() / 2;
+        }
+        for (long room = 2 * step; room < ROOMY; room += step) {
+            try (JoinedShards node = loaded("room-" + room, room)) {
+                askFirst(node, node.everything());
+                node.pass(2);
+                if (!ready(node).isEmpty()) {
+                    return room;
+                }
+            }
+        }
+        throw new AssertionError("no room was enough");
+    }
+
+    private JoinedShards built(String folder, long room) throws IOException {
+        JoinedShards node = loaded(folder, room);
+        node.awaitAnswer(node.everything());
+        return node;
+    }
+
+    private JoinedShards loaded(String folder, long room) throws IOException {
+        JoinedShards node = new JoinedShards(root.resolve(folder), room);
+        node.store.joinIndices().learnFrom(PlainOrigin.all(List.of(node.origin, successor)));
+        node.put(0, ROWS, n -> "k" + n % JoinedShards.KEYS);
+        return node;
+    }
+
+    /** Waits for its numbers too, since they are learnt on a thread that the clock knows nothing of. */
+    private static void askFirst(JoinedShards node, JoinCheck join) {
+        assertThat(node.answers(join)).isFalse();
+        await().atMost(Duration.ofMinutes(1))
+                .until(() -> node.store.joinIndices().states().stream()
+                        .noneMatch(state -> state.stage() == ProjectionState.Stage.LEARNING));
+    }
+
+    private JoinCheck joinWithSuccessor() {
+        return new JoinCheck(OneShard.spec(Expr.TRUE), successor.draw(1, 1, IndexJoin.Match.PAIRS));
+    }
+
+    private static List<Origin> ready(JoinedShards node) {
+        return node.store.joinIndices().states().stream()
+                .filter(state -> state.stage() == ProjectionState.Stage.READY)
+                .flatMap(state -> state.origin().stream())
+                .toList();
+    }
+}
