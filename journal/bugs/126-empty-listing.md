@@ -14,5 +14,4 @@ listing, for every caller.
 
 **Cost.** A store whose listings lack `IsTruncated` cannot be a repository.
 
-**Left.** A well-formed listing or a 404 is believed. By reading, one false 404 for a snapshot's outcome would free the pieces that it borrowed
-from a deleted base. That was not staged.
+**Left.** A well-formed listing or a 404 was still believed. That became [N2](n2-stale-name-destroys-a-snapshot.md).

@@ -115,7 +115,7 @@ class Clients:
 
     def snapshot(self, number: int) -> None:
         path, before = f"/_snapshot/r/s{number}", list(self.history)
-        spawn(self.insist, "DELETE", f"/_snapshot/r/s{number - 1}")
+        spawn(self.insist, "DELETE", f"/_snapshot/r/s{number - 1}?purge")
         made = self.call("PUT", f"{path}?wait_for_completion", {"indices": "orders"})[0]
         listed = self.insist("GET", f"{path}?explain_cut")[1].get("snapshots", [{"state": "MISSING"}])[0]
         self.hold("O30", made != 200 or listed["state"] == "SUCCESS", listed)

@@ -115,7 +115,9 @@ class Story:
             body = {"indices": "orders", "incremental": name == heir}
             _, reply = self.clients.insist("PUT", f"/_snapshot/r/{name}{WAIT}&explain_cut", body)
             self.made[name] = self.clients.state_at(reply["snapshot"]["cut"]["seq_no"]["orders"])
-        acknowledged = self.interrupt(step, vanishes(self.repository, pattern) if pattern else never, "DELETE", doomed)
+        # Only a purge frees pieces at once.
+        target = doomed + "?purge" * (pattern == PIECES)
+        acknowledged = self.interrupt(step, vanishes(self.repository, pattern) if pattern else never, "DELETE", target)
         if snapshot := self.listed().get(doomed):
             self.clients.hold("O31", not acknowledged and snapshot["state"] == "SUCCESS", f"{doomed} is back")
             self.try_restoring(doomed)
@@ -138,6 +140,7 @@ class Story:
         self.delete("the first piece", PIECES)
         self.delete("the reply", None)
         self.clients.insist("DELETE", "/_snapshot/r/*")
+        self.clients.insist("POST", "/_snapshot/r/_cleanup?purge")
         left = [str(path) for path in self.repository.glob("data/*/*")]
         self.clients.hold("O31", not left, f"files are left: {left}")
 

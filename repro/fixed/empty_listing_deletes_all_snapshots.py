@@ -51,7 +51,7 @@ with Cluster(1, "512m") as c:
     before, armed = len(blobs), True
     say(
         "the deletion answered",
-        brief(c.call(0, "DELETE", "/_snapshot/r/yesterday")),
+        brief(c.call(0, "DELETE", "/_snapshot/r/yesterday?purge")),
         f"and left {len(blobs)} of {before} blobs",
     )
     if armed:

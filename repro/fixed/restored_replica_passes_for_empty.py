@@ -29,7 +29,7 @@ with Cluster(3, "400m", f"-Dcutline.snapshot_root={ROOT}") as c:
     must("snapshot", c.call(0, "PUT", "/_snapshot/r/s?wait_for_completion", {}))
     must("delete", c.call(0, "DELETE", "/t"))
     must("restore", c.call(0, "POST", "/_snapshot/r/s/_restore?wait_for_completion", {}))
-    must("delete the snapshot", c.call(0, "DELETE", "/_snapshot/r/s"))
+    must("delete the snapshot", c.call(0, "DELETE", "/_snapshot/r/s?purge"))
     if CONTROL:
         must("write", c.bulk(0, "t", [(0, {"k": 0})]))
     c.green()

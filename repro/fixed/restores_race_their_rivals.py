@@ -51,7 +51,7 @@ def share_an_alias() -> str:
 
 def lose_the_files() -> str:
     for n in range(ROUNDS):
-        replies = race(restore(f"s{n}", "back"), ("DELETE", f"/_snapshot/r/s{n}"), 0.002 * n)
+        replies = race(restore(f"s{n}", "back"), ("DELETE", f"/_snapshot/r/s{n}?purge"), 0.002 * n)
         say([brief(reply) for reply in replies])
         if replies[0][0] == 200:
             health = c.call(0, "GET", "/_cluster/health?wait_for_status=green&timeout=150s", timeout=180)[1]

@@ -1,4 +1,4 @@
-"""`cutline salvage` warns if it cannot print every document. One byte is flipped in a log entry that no commit has yet.
+"""`cutline salvage` warns, and exits with 1, if it cannot print every document. One byte is flipped in a log entry that no commit has yet.
 
 It is an entry in the middle, or with `last` the one that has the last write. With `control` nothing is damaged, and it must not warn.
 """
@@ -25,13 +25,15 @@ with Cluster(1, "400m") as c:
     # As it would be named in forgotten/.
     replica = shards.parent.rename(f"{shards.parent}-1")
     command = [f"{PRODUCT}/bin/cutline", "salvage", str(replica)]
-    run = subprocess.run(command, capture_output=True, text=True, check=True)
+    run = subprocess.run(command, capture_output=True, text=True, check=False)
 
 printed, warned = run.stdout.count('"create"'), "damaged" in run.stderr
 say(f"{printed} of 5 documents.", run.stderr)
 if printed < 5 and not warned:
     end(f"BUG: salvage printed {printed} of 5 documents, and no warning", 1)
-if warned and "control" in sys.argv:
+if printed < 5 and run.returncode != 1:
+    end(f"BUG: salvage printed {printed} of 5 documents, and exited with {run.returncode}", 1)
+if (warned or run.returncode != 0) and "control" in sys.argv:
     end("BUG: salvage warns of a sound replica", 1)
 if len(run.stdout.splitlines()) != 2 * printed:
     end("BUG: the bulk has other lines than its documents'", 1)

@@ -211,10 +211,9 @@ public final class Making {
         }
     }
 
-    /** A base that was deleted meanwhile has had its files kept for this snapshot. */
     private void tidy(boolean hasLeftPieces) {
         try {
-            if (hasLeftPieces || archive.hasOutlivedABase(snapshot)) {
+            if (hasLeftPieces || archive.isWorthSweepingAfter(snapshot)) {
                 archive.sweep(parts::beingRestored);
             }
         } catch (IOException e) {

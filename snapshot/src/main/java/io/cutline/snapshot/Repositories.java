@@ -63,19 +63,27 @@ public final class Repositories {
         }
         BlobStore store = parts.stores().open(repository);
         UUID blob = UUID.randomUUID();
+        Probe probe = new Probe(repository, Optional.of(blob));
+        // Each node first looks for it in vain, which a mount that caches missing names then repeats.
+        call(probe).values().forEach(call -> call.exceptionally(_ -> null).join());
         store.write(keyOf(blob), new byte[1], 1);
         try {
-            return askAll(new Probe(repository, Optional.of(blob)));
+            return askAll(probe);
         } finally {
             store.delete(keyOf(blob));
         }
     }
 
-    private Set<String> askAll(Probe probe) throws IOException {
+    private Map<String, CompletableFuture<?>> call(Probe probe) {
         Map<String, CompletableFuture<?>> calls = new TreeMap<>();
         parts.currentState().nodes().values().stream()
                 .filter(NodeInfo::up)
                 .forEach(node -> calls.put(node.name(), parts.transport().call(node.name(), PROBE, probe, TIMEOUT)));
+        return calls;
+    }
+
+    private Set<String> askAll(Probe probe) throws IOException {
+        Map<String, CompletableFuture<?>> calls = call(probe);
         for (Map.Entry<String, CompletableFuture<?>> call : calls.entrySet()) {
             try {
                 call.getValue().join();
@@ -87,9 +95,16 @@ public final class Repositories {
     }
 
     private Rpc.Empty answer(Probe probe) throws IOException {
-        Set<String> seen = parts.stores().open(probe.repository()).list(PROBES).keySet();
-        if (probe.blob().isPresent() && !seen.contains(keyOf(probe.blob().get()))) {
+        BlobStore store = parts.stores().open(probe.repository());
+        Optional<String> key = probe.blob().map(Repositories::keyOf);
+        // By its name first, since a list can refresh a cache.
+        boolean isFound = key.isEmpty() || store.read(key.get(), _ -> true).isPresent();
+        Set<String> listed = store.list(PROBES).keySet();
+        if (!key.stream().allMatch(listed::contains)) {
             throw new IOException("a file that another node wrote is not there, so the location is not shared");
+        } else if (!isFound) {
+            throw new IOException(
+                    "a file that another node wrote is listed, and not found. Turn off the caching of missing names");
         }
         return Rpc.Empty.INSTANCE;
     }

@@ -197,8 +197,12 @@ public final class Snapshots {
         }
     }
 
-    /** One that is being made is given up. */
-    public void delete(Repository repository, List<String> patterns) throws IOException {
+    /**
+     * One that is being made is given up.
+     *
+     * @param purges frees their files at once, where they would stay for a day
+     */
+    public void delete(Repository repository, List<String> patterns, boolean purges) throws IOException {
         requireWritable(repository);
         Archive archive = parts.archive(repository);
         List<SnapshotName> doomed = matching(repository, patterns, false);
@@ -206,27 +210,59 @@ public final class Snapshots {
         Restoring.requireNone(parts.currentState(), restoring -> ids.contains(restoring.snapshotId()));
         ClientPresence.current().requirePresent().join();
         for (SnapshotName snapshot : doomed) {
-            archive.delete(snapshot);
+            if (purges) {
+                archive.purge(snapshot);
+            } else {
+                deleteForNow(archive, snapshot);
+            }
         }
         try {
-            archive.sweep(parts::beingRestored);
+            archive.sweepAfterPurging(purges ? ids : Set.of(), parts::beingRestored);
         } catch (IOException e) {
             throw new IOException("the deletion stands, but its files are left: " + Parts.reasonOf(e), e);
         }
     }
 
-    /** As {@link Archive#sweep}. */
-    public LongSummaryStatistics cleanUp(Repository repository) throws IOException {
-        requireWritable(repository);
-        return parts.archive(repository).sweep(parts::beingRestored);
+    private static void deleteForNow(Archive archive, SnapshotName snapshot) throws IOException {
+        try {
+            archive.delete(snapshot);
+        } catch (IOException e) {
+            throw new IOException(
+                    "cannot delete " + snapshot + ": " + Parts.reasonOf(e) + ". If the repository is full, add ?purge",
+                    e);
+        }
     }
 
-    /** Returns once the indices exist. */
-    public Restore restore(Repository repository, String name, Restore.Request request) throws IOException {
-        Summary snapshot = list(repository, List.of(name), false).stream()
-                .filter(each -> each.name().name().equals(name))
-                .findFirst()
-                .orElseThrow(() -> missing(repository, name));
+    /** As {@link Archive#sweep}, or if it {@code purges} as {@link Archive#sweepAllDeleted}. */
+    public LongSummaryStatistics cleanUp(Repository repository, boolean purges) throws IOException {
+        requireWritable(repository);
+        Archive archive = parts.archive(repository);
+        return purges ? archive.sweepAllDeleted(parts::beingRestored) : archive.sweep(parts::beingRestored);
+    }
+
+    /** The deleted snapshots that can still be restored, oldest first. */
+    public List<Summary> listDeleted(Repository repository, List<String> patterns) throws IOException {
+        return parts.archive(repository).deleted().stream()
+                .filter(kept -> Glob.selects(patterns, List.of(kept.name().name())))
+                .map(kept -> Summary.ended(kept.name(), kept.begun(), kept.ended()))
+                .sorted(Comparator.comparingLong(Summary::startMillis))
+                .toList();
+    }
+
+    /**
+     * Returns once the indices exist.
+     *
+     * @param deleted the id of the deleted snapshot of that name that is meant, if any
+     */
+    public Restore restore(Repository repository, String name, Optional<UUID> deleted, Restore.Request request)
+            throws IOException {
+        List<String> names = List.of(name);
+        Summary snapshot = (deleted.isPresent() ? listDeleted(repository, names) : list(repository, names, false))
+                .stream()
+                        .filter(each -> each.name().name().equals(name))
+                        .filter(each -> deleted.stream().allMatch(each.name().id()::equals))
+                        .findFirst()
+                        .orElseThrow(() -> missing(repository, name));
         if (snapshot.state() == Summary.State.IN_PROGRESS) {
             throw ErrorCode.SNAPSHOT_IN_USE.error(snapshot.name(), " is still being made");
         } else if (snapshot.state() == Summary.State.INCOMPATIBLE) {
@@ -242,7 +278,9 @@ public final class Snapshots {
             throw ErrorCode.RESTORE_FAILED.error(snapshot.name(), " is damaged: ", e.getMessage());
         }
         // A sweep looks for restores after the snapshot has gone, so one of the two sees the other.
-        if (parts.archive(repository).begun(snapshot.name()).isEmpty() && restore.takeBack()) {
+        if (deleted.isEmpty()
+                && parts.archive(repository).begun(snapshot.name()).isEmpty()
+                && restore.takeBack()) {
             throw missing(repository, name);
         }
         return restore;

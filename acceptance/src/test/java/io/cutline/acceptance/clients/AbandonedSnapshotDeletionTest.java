@@ -66,12 +66,17 @@ class AbandonedSnapshotDeletionTest {
                 deleted.add(exchange.getRequestURI().getPath());
                 exchange.sendResponseHeaders(204, -1);
                 return;
+            } else if (exchange.getRequestMethod().equals("PUT")) {
+                exchange.getRequestBody().readAllBytes();
+                exchange.sendResponseHeaders(200, -1);
+                return;
             } else if (exchange.getRequestURI().getQuery() == null) {
                 exchange.sendResponseHeaders(404, 0);
                 exchange.getResponseBody().write("<Error><Code>NoSuchKey</Code></Error>".getBytes(UTF_8));
                 return;
             }
             String page = Stream.of("renewed", "unwanted")
+                    .filter(_ -> deleted.isEmpty())
                     .filter(_ -> exchange.getRequestURI().getQuery().contains("prefix=snapshots"))
                     .map(name -> "<Contents><Key>snapshots/" + name + "." + ID + "</Key><Size>1</Size></Contents>")
                     .collect(Collectors.joining(

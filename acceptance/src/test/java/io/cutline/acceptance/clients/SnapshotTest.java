@@ -149,7 +149,7 @@ class SnapshotTest {
                     .isPositive()
                     .isLessThan(stats.at("/total/file_count").asLong());
 
-            send("DELETE /_snapshot/s3/first", "").require();
+            send("DELETE /_snapshot/s3/first?purge", "").require();
             assertThat(send("GET /_cat/snapshots/s3?h=id,status", "").body()).isEqualTo("second SUCCESS\n");
             assertThat(send("POST /_snapshot/s3/second/_restore" + WAIT, renamedTo("s3_"))
                             .require()
@@ -199,6 +199,18 @@ class SnapshotTest {
                 .require();
         assertRestored("after_");
         send("DELETE /_snapshot/deaths/*", "").require();
+        assertThat(send("POST /_snapshot/deaths/base/_restore", renamedTo("no_"))
+                        .status())
+                .isEqualTo(404);
+        JsonNode kept = send("GET /_snapshot/deaths/_all?deleted", "").require().path("snapshots");
+        assertThat(kept.findValuesAsText("snapshot")).containsExactly("base", "survivor");
+        send(
+                        "POST /_snapshot/deaths/base/_restore" + WAIT + "&deleted="
+                                + kept.at("/0/uuid").asText(),
+                        renamedTo("undone_"))
+                .require();
+        assertRestored("undone_");
+        send("POST /_snapshot/deaths/_cleanup?purge", "").require();
         assertThat(filesUnder(root.resolve("deaths"))).isEmpty();
     }
 

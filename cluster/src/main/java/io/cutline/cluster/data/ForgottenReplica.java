@@ -1,5 +1,6 @@
 package io.cutline.cluster.data;
 
+import io.cutline.cluster.disk.KeptDefinition;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.expr.Expr;
@@ -21,6 +22,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.IntSummaryStatistics;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -42,8 +44,12 @@ public final class ForgottenReplica {
 
     private ForgottenReplica() {}
 
-    /** Gives each document that a {@link Salvage} keeps. It works in a folder beside the replica's, and changes nothing in that. */
-    public static void read(Path folder, Sink sink) throws IOException {
+    /**
+     * Gives each document that a {@link Salvage} keeps. It works in a folder beside the replica's, and changes nothing in that.
+     *
+     * @return as {@link Salvage#copy}
+     */
+    public static List<String> read(Path folder, Sink sink) throws IOException {
         GroupInfo group = groupIn(folder.toRealPath());
         var index = new IndexInfo(
                 folder.toString(), ANY_INDEX, 0, true, IndexSettings.DEFAULT, Mapping.EMPTY, List.of(group));
@@ -53,7 +59,7 @@ public final class ForgottenReplica {
                 ThreadScheduler holds = new ThreadScheduler("holds")) {
             GroupFiles.Opener opener = (path, shard) ->
                     store.open(path, new ShardStore.Settings(ANY_INDEX, group.firstShard(), shard, 1), _ -> {});
-            new Salvage(
+            List<String> flaws = new Salvage(
                             index,
                             group,
                             opener,
@@ -64,6 +70,7 @@ public final class ForgottenReplica {
                     read(store, shard, sink);
                 }
             }
+            return flaws;
         } catch (UncheckedIOException e) {
             throw e.getCause();
         } finally {
@@ -87,7 +94,12 @@ public final class ForgottenReplica {
         }
     }
 
-    private static GroupInfo groupIn(Path folder) throws IOException {
+    /** Only its id and its shards are of use. */
+    public static GroupInfo groupIn(Path folder) throws IOException {
+        Optional<IndexInfo> definition = KeptDefinition.in(folder);
+        if (definition.isPresent()) {
+            return definition.get().groups().getFirst();
+        }
         Matcher name = NAME.matcher(String.valueOf(folder.getFileName()));
         IntSummaryStatistics shards = Stream.ofNullable(
                         GroupMachine.shardsIn(folder).toFile().list())
@@ -100,7 +112,14 @@ public final class ForgottenReplica {
         } else if (shards.getCount() == 0) {
             throw new IOException(folder + " has no shards, and so no documents");
         }
-        return GroupInfo.unstarted(
-                UUID.fromString(name.group(1)), shards.getMin(), shards.getMax() - shards.getMin() + 1, List.of());
+        int count = shards.getMax() - shards.getMin() + 1;
+        int had = Salvage.soundCheckpointIn(folder)
+                .map(checkpoint -> checkpoint.seqNos().length)
+                .orElse(count);
+        if (had != count) {
+            throw new IOException(folder + " had " + had + " shards, and has " + count
+                    + ". Make an empty folder shards/shard-N for each that is missing");
+        }
+        return GroupInfo.unstarted(UUID.fromString(name.group(1)), shards.getMin(), count, List.of());
     }
 }

@@ -7,6 +7,7 @@ import io.cutline.core.wire.Codec;
 import io.cutline.metadata.GroupInfo;
 import io.cutline.metadata.IndexInfo;
 import io.cutline.raft.ClosedLog;
+import io.cutline.raft.CommitMark;
 import io.cutline.raft.CorruptReplicaException;
 import io.cutline.raft.RaftReplica;
 import io.cutline.raft.recovery.Machine.Position;
@@ -68,14 +69,15 @@ public final class Salvage {
         return new Remains(lineage.get(), plan.everyShard());
     }
 
-    /** Fills an empty folder, durably. Its log is new, and begins above every entry and term that the old one may have had. */
-    public void copy(Path folder, Path into, String self) throws IOException {
+    /**
+     * Fills an empty folder, durably. Its log is new, and begins above every entry and term that the old one may have had.
+     *
+     * @return why it may differ from what the replica held. Empty only if it is sure not to
+     */
+    public List<String> copy(Path folder, Path into, String self) throws IOException {
         Plan plan = plan(folder);
-        if (log(folder).mayLackEntriesAfter(plan.from().position())) {
-            LOG.warn(
-                    "A log of index [{}] is damaged, and keeps its sound entries. The others' writes may be missing",
-                    index.name());
-        }
+        List<String> flaws = flawsOf(folder, plan);
+        flaws.forEach(flaw -> LOG.warn("In a replica of index [{}], {}", index.name(), flaw));
         Path shards = Files.createDirectories(GroupMachine.shardsIn(into));
         for (int shard : plan.sound()) {
             link(folder, into, shard).dropDamagedArchives();
@@ -126,6 +128,25 @@ public final class Salvage {
         LogLineage lineage = plan.everyShard() ? reached.knownLineage() : LogLineage.unknownThrough(start);
         new GroupFiles.Checkpoint(start, mapping, reached.seqNos(), Optional.of(lineage)).writeIn(shards);
         log(into).beginAfter(start, List.of(self));
+        return flaws;
+    }
+
+    private List<String> flawsOf(Path folder, Plan plan) throws IOException {
+        List<String> flaws = new ArrayList<>();
+        Position from = plan.from().position();
+        Path log = ReplicaFolder.logIn(folder, group);
+        if (Files.notExists(log)
+                || log(folder).mayLackEntriesAfter(from)
+                || log(folder).replayAfter(from, (_, _) -> {}) < CommitMark.of(log)) {
+            flaws.add("the log is damaged, so writes may be missing, and later ones may have another outcome");
+        }
+        if (!plan.everyShard()) {
+            flaws.add("a shard is damaged, so documents may be missing, and writes to those may have another outcome");
+        }
+        if (from.index() >= 0 && soundCheckpointIn(folder).isEmpty()) {
+            flaws.add("the checkpoint is damaged, so nothing shows that each shard has all its writes");
+        }
+        return flaws;
     }
 
     /** Gives the index of the last log entry that they were made of. */
@@ -170,15 +191,19 @@ public final class Salvage {
         return new Plan(from, sound, sound.size() == group.shardCount());
     }
 
+    static Optional<GroupFiles.Checkpoint> soundCheckpointIn(Path folder) throws IOException {
+        try {
+            return GroupFiles.Checkpoint.readIn(GroupMachine.shardsIn(folder));
+        } catch (CorruptReplicaException _) {
+            return Optional.empty();
+        }
+    }
+
     /** In place of one that is lost: no shard is behind the start of the log, and each skips the entries that it has. */
     private GroupFiles.Checkpoint checkpointIn(Path folder) throws IOException {
-        try {
-            Optional<GroupFiles.Checkpoint> stored = GroupFiles.Checkpoint.readIn(GroupMachine.shardsIn(folder));
-            if (stored.isPresent()) {
-                return stored.get();
-            }
-        } catch (CorruptReplicaException e) {
-            LOG.warn("Going by the log alone: {}", e.getMessage());
+        Optional<GroupFiles.Checkpoint> stored = soundCheckpointIn(folder);
+        if (stored.isPresent()) {
+            return stored.get();
         }
         GroupFiles.Checkpoint empty = GroupFiles.Checkpoint.empty(group);
         Mapping mapping =

@@ -1,5 +1,7 @@
 package io.cutline.cluster.recovery;
 
+import com.google.common.base.Suppliers;
+import io.cutline.cluster.disk.KeptDefinition;
 import io.cutline.cluster.disk.ReplicaFolder;
 import io.cutline.core.wire.Added;
 import io.cutline.metadata.ClusterState;
@@ -9,12 +11,13 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Supplier;
 
 /**
  * Remembers, in a replica's folder, metadata that gave the replica to this node. Metadata that no longer does may have taken it
  * away. But if that metadata has lost entries, it may only have forgotten the index or the move, and then no other copy is known.
  */
-final class Listing {
+public final class Listing {
     /**
      * @param rescue the number of the metadata's own last rescue
      * @param index the replica's, unless it is of the metadata
@@ -26,16 +29,25 @@ final class Listing {
         static final Stamp NONE = new Stamp(0, 0, Optional.empty());
     }
 
+    private static final String FILE = "listed";
+
     private final UUID group;
     private final String self;
     private final Path file;
     private Optional<Stamp> stamp;
+    private final Supplier<KeptDefinition> definition;
 
     Listing(UUID group, String self, ReplicaFolder folder) {
         this.group = group;
         this.self = self;
-        this.file = folder.path().resolve("listed");
+        this.file = folder.path().resolve(FILE);
         this.stamp = read(file);
+        this.definition = Suppliers.memoize(() -> new KeptDefinition(folder.path(), group));
+    }
+
+    /** The index of the replica in this folder, wherever that has been moved. */
+    public static Optional<UUID> indexOf(Path replica) {
+        return read(replica.resolve(FILE)).flatMap(Stamp::index);
     }
 
     private static Optional<Stamp> read(Path file) {
@@ -48,6 +60,7 @@ final class Listing {
 
     /** Called often, while the folder exists. It writes once the group has started, and again after each rescue of the metadata. */
     void note(ClusterState state) throws IOException {
+        definition.get().note(state);
         if (stamp.filter(known -> known.rescue() >= rescues(state)).isEmpty()
                 && state.groups()
                         .anyMatch(listed -> listed.id().equals(group) && listed.started() && listed.isOn(self))) {

@@ -9,6 +9,7 @@ import java.io.OutputStreamWriter;
 import java.io.Writer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -19,7 +20,8 @@ import picocli.CommandLine.Parameters;
         name = "salvage",
         description = {
             "Prints the documents of a replica in forgotten/ or deleted/, as the body of a bulk.",
-            "It changes nothing, and the node may be running. Each action is a create, which overwrites no document."
+            "It changes nothing, and the node may be running. Each action is a create, which overwrites no document.",
+            "It exits with 1 if the replica is damaged, after printing what is sound."
         })
 final class SalvageCommand implements Callable<Integer> {
     @Parameters(paramLabel = "FOLDER", description = "As health names it, within the node's data folder.")
@@ -27,12 +29,16 @@ final class SalvageCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
+        List<String> flaws;
         // Not System.out, which would hide a full disk.
         try (Writer out = new OutputStreamWriter(new FileOutputStream(FileDescriptor.out), StandardCharsets.UTF_8)) {
-            ForgottenReplica.read(folder, (id, source) -> {
+            flaws = ForgottenReplica.read(folder, (id, source) -> {
                 out.write(Json.MAPPER.writeValueAsString(Map.of("create", Map.of("_id", id))) + "\n");
                 out.write(new String(source, StandardCharsets.UTF_8).replace('\n', ' ') + "\n");
             });
+        }
+        if (!flaws.isEmpty()) {
+            throw new IOException("what was printed is not all that the replica held: " + String.join("; ", flaws));
         }
         return 0;
     }

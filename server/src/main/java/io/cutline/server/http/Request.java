@@ -7,6 +7,7 @@ import io.cutline.server.net.Budget;
 import io.cutline.server.net.Client;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 
 /**
  * A request that has been read whole and matched to a route.
@@ -48,6 +49,15 @@ public record Request(
             case "false" -> false;
             default -> throw ErrorCode.BAD_REQUEST.error("[", name, "] must be true or false");
         };
+    }
+
+    public Optional<UUID> uuid(String name) {
+        return param(name).map(text -> {
+            if (!text.matches("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}")) {
+                throw ErrorCode.BAD_REQUEST.error("[", name, "] must be a uuid");
+            }
+            return UUID.fromString(text);
+        });
     }
 
     /** A segment of the path, which is there because the route matched. */

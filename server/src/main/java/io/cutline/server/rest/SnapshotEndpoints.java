@@ -28,6 +28,8 @@ public final class SnapshotEndpoints {
     private static final String WAIT = "wait_for_completion";
     private static final String LENIENT = "ignore_unavailable";
     private static final String EXPLAIN = "explain_cut";
+    private static final String PURGE = "purge";
+    private static final String DELETED = "deleted";
 
     private final Snapshots snapshots;
     private final Repositories repositories;
@@ -43,10 +45,10 @@ public final class SnapshotEndpoints {
         router.add("PUT POST", REPOSITORY, checked(this::putRepository), "verify");
         router.add("DELETE", REPOSITORY, this::deleteRepository);
         router.add("POST", REPOSITORY + "/_verify", checked(this::verify));
-        router.add("POST", REPOSITORY + "/_cleanup", checked(this::cleanUp));
+        router.add("POST", REPOSITORY + "/_cleanup", checked(this::cleanUp), PURGE);
         router.add("PUT POST", SNAPSHOT, checked(this::create), WAIT, EXPLAIN);
-        router.add("DELETE", SNAPSHOT, checked(this::delete));
-        router.add("POST", SNAPSHOT + "/_restore", checked(this::restore), WAIT);
+        router.add("DELETE", SNAPSHOT, checked(this::delete), PURGE);
+        router.add("POST", SNAPSHOT + "/_restore", checked(this::restore), WAIT, DELETED);
         Router monitors = router.needing(Right.MONITOR);
         monitors.add(
                 "GET",
@@ -54,6 +56,7 @@ public final class SnapshotEndpoints {
                 checked(request -> list(request, each -> SnapshotJson.describe(each, request.flag(EXPLAIN)))),
                 LENIENT,
                 EXPLAIN,
+                DELETED,
                 "verbose");
         monitors.add("GET", SNAPSHOT + "/_status", checked(this::status), LENIENT);
         monitors.add("GET", REPOSITORY + "/_status", checked(this::status), LENIENT);
@@ -119,7 +122,7 @@ public final class SnapshotEndpoints {
     }
 
     private Reply cleanUp(Request request) throws IOException {
-        LongSummaryStatistics deleted = snapshots.cleanUp(repositoryOf(request));
+        LongSummaryStatistics deleted = snapshots.cleanUp(repositoryOf(request), request.flag(PURGE));
         ObjectNode json = Json.object();
         json.putObject("results").put("deleted_bytes", deleted.getSum()).put("deleted_blobs", deleted.getCount());
         return Reply.of(200, json);
@@ -146,7 +149,10 @@ public final class SnapshotEndpoints {
                 || request.segment("snapshot").equals("_current");
         List<String> patterns = SnapshotRequests.patterns(current ? "*" : request.segment("snapshot"));
         ObjectNode json = Json.object();
-        snapshots.list(repositoryOf(request), patterns, request.flag(LENIENT)).stream()
+        List<Summary> found = request.flag(DELETED)
+                ? snapshots.listDeleted(repositoryOf(request), patterns)
+                : snapshots.list(repositoryOf(request), patterns, request.flag(LENIENT));
+        found.stream()
                 .filter(snapshot -> !current || snapshot.state() == Summary.State.IN_PROGRESS)
                 .map(render)
                 .forEach(json.putArray("snapshots")::add);
@@ -155,14 +161,18 @@ public final class SnapshotEndpoints {
 
     private Reply delete(Request request) throws IOException {
         request.requireNoBody();
-        snapshots.delete(repositoryOf(request), SnapshotRequests.patterns(request.segment("snapshot")));
+        snapshots.delete(
+                repositoryOf(request), SnapshotRequests.patterns(request.segment("snapshot")), request.flag(PURGE));
         return Reply.acknowledged();
     }
 
     private Reply restore(Request request) throws IOException {
         boolean waits = request.flag(WAIT);
         Restore restore = snapshots.restore(
-                repositoryOf(request), request.segment("snapshot"), SnapshotRequests.restore(request.json()));
+                repositoryOf(request),
+                request.segment("snapshot"),
+                request.uuid(DELETED),
+                SnapshotRequests.restore(request.json()));
         ObjectNode json = Json.object();
         if (waits) {
             restore.await(request.client()::requirePresent);

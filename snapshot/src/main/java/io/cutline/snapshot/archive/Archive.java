@@ -4,6 +4,7 @@ import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.snapshot.store.BlobStore;
 import java.io.IOException;
+import java.time.InstantSource;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -18,6 +19,7 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.apache.lucene.util.IOFunction;
 import org.apache.lucene.util.IOSupplier;
+import org.apache.lucene.util.IOUtils;
 
 /** The snapshots in one repository. It keeps nothing in memory, and every method blocks. Thread-safe. */
 public final class Archive {
@@ -32,9 +34,16 @@ public final class Archive {
     record Head(Begun begun, List<Piece> bases) {}
 
     private final BlobStore store;
+    private final InstantSource clock;
 
     public Archive(BlobStore store) {
+        this(store, InstantSource.system());
+    }
+
+    /** @param clock decides only how long a deleted snapshot's files stay */
+    Archive(BlobStore store, InstantSource clock) {
         this.store = store;
+        this.clock = clock;
     }
 
     static String folderOf(UUID snapshot) {
@@ -57,7 +66,11 @@ public final class Archive {
     }
 
     public Optional<Ended> ended(SnapshotName snapshot) throws IOException {
-        return readRecord(Ended.class, folderOf(snapshot.id()) + ENDED);
+        return ended(snapshot.id());
+    }
+
+    Optional<Ended> ended(UUID snapshot) throws IOException {
+        return readRecord(Ended.class, folderOf(snapshot) + ENDED);
     }
 
     /**
@@ -79,7 +92,7 @@ public final class Archive {
             bases.values().removeIf(base -> !ids.contains(base.owner()));
             return wholeFilesOf(bases);
         } catch (IOException | CutlineException e) {
-            delete(snapshot);
+            store.delete(snapshot.key());
             throw e;
         }
     }
@@ -222,26 +235,87 @@ public final class Archive {
         }
     }
 
-    /** Whether any snapshot that it could borrow from has been deleted since it began. */
-    public boolean hasOutlivedABase(SnapshotName snapshot) throws IOException {
+    /** Whether a sweep may free something now that this snapshot has ended: a base that it has outlived, or one whose day is over. */
+    public boolean isWorthSweepingAfter(SnapshotName snapshot) throws IOException {
         List<UUID> left = list().stream().map(SnapshotName::id).toList();
-        return head(snapshot).stream()
-                .flatMap(head -> head.bases().stream())
-                .anyMatch(base -> !left.contains(base.owner()));
+        return deletionNotes().stream().anyMatch(note -> note.isDue(clock.millis()))
+                || head(snapshot).stream()
+                        .flatMap(head -> head.bases().stream())
+                        .anyMatch(base -> !left.contains(base.owner()));
     }
 
-    /** Its pieces stay until a {@link #sweep}. */
+    /** If it is a success, it can be restored until a {@link #sweep} that comes a day later. */
     public void delete(SnapshotName snapshot) throws IOException {
+        noteDeletion(snapshot, clock.millis());
         store.delete(snapshot.key());
     }
 
+    /** As {@link #delete}, but its day is over at once. It works in a repository that is full, if the next sweep is told of it. */
+    public void purge(SnapshotName snapshot) throws IOException {
+        IOUtils.closeWhileHandlingException(() -> noteDeletion(snapshot, 0));
+        store.delete(snapshot.key());
+    }
+
+    private void noteDeletion(SnapshotName snapshot, long millis) throws IOException {
+        write(
+                new DeletionNote(Optional.of(snapshot.name()), snapshot.id(), millis).key(),
+                read(snapshot.key()).orElse(new byte[1]));
+    }
+
+    List<DeletionNote> deletionNotes() throws IOException {
+        return store.list(DeletionNote.FOLDER).keySet().stream()
+                .flatMap(key -> DeletionNote.ofKey(key).stream())
+                .toList();
+    }
+
+    /** A success that has been deleted, and whose files no sweep has begun to free. */
+    public record Deleted(SnapshotName name, Begun begun, Ended ended) {}
+
+    /** Those that this build can read. */
+    public Collection<Deleted> deleted() throws IOException {
+        List<SnapshotName> listed = list();
+        List<DeletionNote> notes = deletionNotes().stream()
+                .filter(note ->
+                        note.snapshot().filter(name -> !listed.contains(name)).isPresent())
+                .toList();
+        Map<UUID, Deleted> deleted = new LinkedHashMap<>();
+        each(notes, this::deleted).stream()
+                .flatMap(Optional::stream)
+                .forEach(one -> deleted.put(one.name().id(), one));
+        return deleted.values();
+    }
+
+    private Optional<Deleted> deleted(DeletionNote note) throws IOException {
+        try {
+            Optional<Ended> success =
+                    ended(note.id()).filter(ended -> ended.failure().isEmpty());
+            return success.isEmpty()
+                    ? Optional.empty()
+                    : readRecord(Head.class, note.key())
+                            .map(head -> new Deleted(note.snapshot().orElseThrow(), head.begun(), success.get()));
+        } catch (Damaged | TooNew _) {
+            return Optional.empty();
+        }
+    }
+
     /**
-     * Deletes the blobs that no snapshot needs, and gives their sizes.
+     * Deletes the blobs that no snapshot needs, nor one that was deleted in the last day, and gives their sizes.
      *
-     * @param beingRestored gives the ids of those snapshots. While one of them is a deleted one, nothing is freed
+     * @param beingRestored gives the ids of those snapshots. While one of them would lose files, nothing is freed
      */
     public LongSummaryStatistics sweep(Supplier<List<UUID>> beingRestored) throws IOException {
-        return new Sweep(this, store, beingRestored).run();
+        return sweepAfterPurging(Set.of(), beingRestored);
+    }
+
+    /** As {@link #sweep}, by a caller that has just {@link #purge purged} these. */
+    public LongSummaryStatistics sweepAfterPurging(Set<UUID> purged, Supplier<List<UUID>> beingRestored)
+            throws IOException {
+        return new Sweep(this, store, clock.millis(), purged::contains, beingRestored).run(purged);
+    }
+
+    /** As {@link #sweep}, and keeps no file for a snapshot that a client has deleted. */
+    public LongSummaryStatistics sweepAllDeleted(Supplier<List<UUID>> beingRestored) throws IOException {
+        return new Sweep(this, store, clock.millis(), _ -> true, beingRestored).run(Set.of());
     }
 
     private <T> Optional<T> readRecord(Class<T> type, String key) throws IOException {

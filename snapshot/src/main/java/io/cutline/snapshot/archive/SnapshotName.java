@@ -10,7 +10,7 @@ import java.util.regex.Pattern;
 public record SnapshotName(String name, UUID id) {
     static final String FOLDER = "snapshots";
 
-    private static final Pattern NAME = Pattern.compile("[a-z0-9][a-z0-9._:@=-]{0,149}");
+    static final Pattern NAME = Pattern.compile("[a-z0-9][a-z0-9._:@=-]{0,149}");
     private static final Pattern KEY = Pattern.compile(FOLDER + "/(" + NAME + ")\\.(" + Archive.ID + ")");
 
     public SnapshotName {

@@ -1,27 +1,48 @@
 package io.cutline.snapshot.archive;
 
+import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.Sets;
 import io.cutline.snapshot.store.BlobStore;
 import java.io.IOException;
+import java.util.Collection;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.apache.lucene.util.IOUtils;
 
-/** One collection of a repository's garbage. It may be paused or stopped at any step. */
-record Sweep(Archive archive, BlobStore store, Supplier<List<UUID>> beingRestored) {
+/**
+ * One collection of a repository's garbage. It may be paused or stopped at any step.
+ *
+ * <p>No blob goes only because another seems to be missing. A listed snapshot whose needs cannot be read stops the sweep, and one that is not
+ * listed keeps its files until a {@link DeletionNote} about it is a day old.
+ *
+ * @param isPurged says of a deleted snapshot that a client wants its files freed at once
+ */
+record Sweep(
+        Archive archive,
+        BlobStore store,
+        long nowMillis,
+        Predicate<UUID> isPurged,
+        Supplier<List<UUID>> beingRestored) {
     /** Anything else is somebody's own file, or another repository's. */
     private static final Pattern OURS = Pattern.compile(
             "%s/%s/([0-9a-f]{64}|%s)(\\.%2$s\\.part)?".formatted(Archive.DATA, Archive.ID, Archive.ENDED));
 
     private static final int ATTEMPTS = 20;
 
-    LongSummaryStatistics run() throws IOException {
+    /** @param deleted by this sweep's own caller, who may have had no room for their notes */
+    LongSummaryStatistics run(Set<UUID> deleted) throws IOException {
         // Before the snapshots, so that each of these was sent by one that is listed then, or is gone for good.
         Map<String, Long> blobs = Maps.filterKeys(store.list(Archive.DATA), OURS.asMatchPredicate()::test);
         List<SnapshotName> snapshots = archive.list();
@@ -37,61 +58,155 @@ record Sweep(Archive archive, BlobStore store, Supplier<List<UUID>> beingRestore
                 if (first.isPresent()) {
                     throw new Damaged(first.get());
                 }
-                boolean inUse = beingRestored.get().stream()
-                        .anyMatch(id -> garbage.containsKey(Archive.folderOf(id) + Archive.ENDED));
-                return delete(inUse ? Map.of() : garbage);
+                Set<UUID> listed = snapshots.stream().map(SnapshotName::id).collect(Collectors.toSet());
+                return collect(blobs.keySet(), garbage, listed, deleted);
             }
             snapshots = again;
         }
         throw new IOException("snapshots come and go too fast to tell which files are unused");
     }
 
+    /** @param garbage the blobs that no listed snapshot needs */
+    private LongSummaryStatistics collect(
+            Set<String> blobs, Map<String, Long> garbage, Set<UUID> listed, Set<UUID> deleted) throws IOException {
+        // After the snapshots, since a note is written before its snapshot goes.
+        ImmutableListMultimap<UUID, DeletionNote> notes = Multimaps.index(archive.deletionNotes(), DeletionNote::id);
+        archive.each(Sets.difference(ownersOf(blobs), Sets.union(listed, deleted)), gone -> {
+            spareIfKept(gone, notes.get(gone), blobs.contains(endedKeyOf(gone)), garbage.keySet());
+            return gone;
+        });
+        Set<UUID> losing = Sets.difference(ownersOf(garbage.keySet()), listed);
+        if (beingRestored.get().stream().anyMatch(losing::contains)) {
+            return new LongSummaryStatistics();
+        }
+        // Outcomes first, or a head that a slow write brought back could pass for a whole snapshot.
+        delete(Sets.filter(garbage.keySet(), key -> key.endsWith(Archive.ENDED)));
+        delete(Sets.filter(garbage.keySet(), key -> !key.endsWith(Archive.ENDED)));
+        Set<UUID> withFiles = ownersOf(Sets.difference(blobs, garbage.keySet()));
+        delete(notes.values().stream()
+                .filter(note -> isSpent(note, listed.contains(note.id()), withFiles.contains(note.id())))
+                .map(DeletionNote::key)
+                .toList());
+        return garbage.values().stream().mapToLong(Long::longValue).summaryStatistics();
+    }
+
+    /** A client's note stays for its day in any case: its deletion may be under way, or the snapshot's maker still sending. */
+    private boolean isSpent(DeletionNote note, boolean isListed, boolean hasFiles) {
+        return (isListed || !hasFiles) && (note.name().isEmpty() || isOver(note));
+    }
+
+    private boolean isOver(DeletionNote ofClient) {
+        return ofClient.isDue(nowMillis) || isPurged.test(ofClient.id());
+    }
+
+    private static Set<UUID> ownersOf(Set<String> keys) {
+        return keys.stream()
+                .map(key -> UUID.fromString(key.substring(Archive.DATA.length() + 1, key.lastIndexOf('/'))))
+                .collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    private static String endedKeyOf(UUID snapshot) {
+        return Archive.folderOf(snapshot) + Archive.ENDED;
+    }
+
+    /** For a snapshot that has files, and is not listed. */
+    private void spareIfKept(UUID gone, List<DeletionNote> notes, boolean hasOutcome, Set<String> garbage)
+            throws IOException {
+        List<DeletionNote> ofClients =
+                notes.stream().filter(note -> note.name().isPresent()).toList();
+        if (notes.isEmpty()) {
+            // A full repository must still be swept. The next sweep tries again.
+            IOUtils.closeWhileHandlingException(
+                    () -> store.write(new DeletionNote(Optional.empty(), gone, nowMillis).key(), new byte[1], 1));
+        }
+        if (ofClients.isEmpty()) {
+            if (notes.stream().noneMatch(note -> note.isDue(nowMillis))) {
+                spareWhatCanBeRead(gone, garbage);
+            }
+        } else if (hasOutcome && (ofClients.stream().noneMatch(this::isOver) || hasHead(ofClients.getFirst()))) {
+            try {
+                spareWhatCanBeRead(gone, garbage);
+            } catch (TooNew _) {
+                spareFolderOf(gone, garbage);
+            }
+        }
+    }
+
+    /** As after a deletion that stopped between its two steps. */
+    private boolean hasHead(DeletionNote note) throws IOException {
+        return store.read(note.snapshot().orElseThrow().key(), _ -> true).isPresent();
+    }
+
+    private void spareWhatCanBeRead(UUID gone, Set<String> garbage) throws IOException {
+        Optional<Ended> ended = Archive.unlessDamaged(() -> archive.ended(gone)).flatMap(read -> read);
+        if (ended.isEmpty()
+                || Archive.unlessDamaged(() -> spare(gone, ended.get(), garbage))
+                        .isEmpty()) {
+            spareFolderOf(gone, garbage);
+        }
+    }
+
+    private static void spareFolderOf(UUID snapshot, Set<String> garbage) {
+        String folder = Archive.folderOf(snapshot);
+        garbage.removeIf(key -> key.startsWith(folder));
+    }
+
     private Optional<String> spareUnlessDamaged(SnapshotName snapshot, Set<String> garbage) throws IOException {
         try {
-            spare(snapshot, garbage);
-            return Optional.empty();
+            return spare(snapshot, garbage);
         } catch (Damaged e) {
             return Optional.of("no file is freed until " + snapshot + " is deleted, since " + e.getMessage());
         }
     }
 
-    private void spare(SnapshotName snapshot, Set<String> garbage) throws IOException {
-        String folder = Archive.folderOf(snapshot.id());
-        garbage.remove(folder + Archive.ENDED);
+    /** Says why nothing may be freed, if the snapshot seems not to have ended and what it may borrow cannot be read. */
+    private Optional<String> spare(SnapshotName snapshot, Set<String> garbage) throws IOException {
         Optional<Ended> ended = archive.ended(snapshot);
         if (ended.isEmpty()) {
-            garbage.removeIf(key -> key.startsWith(folder));
-            for (Piece base : archive.head(snapshot).map(Archive.Head::bases).orElse(List.of())) {
-                Archive.unlessDamaged(() -> archive.manifest(base))
-                        .ifPresent(manifest -> spare(base, manifest, garbage));
+            garbage.remove(endedKeyOf(snapshot.id()));
+            spareFolderOf(snapshot.id(), garbage);
+            try {
+                Archive.Head head = archive.head(snapshot).orElseThrow(() -> new Damaged.Missing(snapshot.key()));
+                for (Piece base : head.bases()) {
+                    spare(base, garbage);
+                }
+            } catch (Damaged e) {
+                // If it has ended meanwhile, another sweep may have taken those manifests.
+                ended = archive.ended(snapshot);
+                if (ended.isEmpty()) {
+                    return Optional.of("no file is freed, since " + snapshot + " has no end, and " + e.getMessage()
+                            + ". Try again once it is listed as a success, or delete it if it has failed");
+                }
             }
-            // If it has ended meanwhile, another sweep may have taken those manifests.
-            ended = archive.ended(snapshot);
         }
         if (ended.isPresent()) {
-            ended.get().definitions().map(Piece::key).ifPresent(garbage::remove);
-            for (Piece own : ended.get().manifests().values()) {
-                spare(own, archive.manifest(own), garbage);
-            }
+            var _ = spare(snapshot.id(), ended.get(), garbage);
         }
+        return Optional.empty();
     }
 
-    private static void spare(Piece itself, Manifest manifest, Set<String> garbage) {
-        garbage.remove(itself.key());
-        manifest.files().flatMap(file -> file.pieces().stream()).map(Piece::key).forEach(garbage::remove);
+    private Ended spare(UUID snapshot, Ended ended, Set<String> garbage) throws IOException {
+        garbage.remove(endedKeyOf(snapshot));
+        ended.definitions().map(Piece::key).ifPresent(garbage::remove);
+        for (Piece own : ended.manifests().values()) {
+            spare(own, garbage);
+        }
+        return ended;
     }
 
-    private LongSummaryStatistics delete(Map<String, Long> garbage) throws IOException {
-        // Outcomes first, or a head that a slow write brought back could pass for a whole snapshot.
-        for (boolean outcomes : List.of(true, false)) {
-            archive.each(
-                    Maps.filterKeys(garbage, key -> key.endsWith(Archive.ENDED) == outcomes)
-                            .keySet(),
-                    key -> {
-                        store.delete(key);
-                        return key;
-                    });
-        }
-        return garbage.values().stream().mapToLong(Long::longValue).summaryStatistics();
+    private void spare(Piece manifest, Set<String> garbage) throws IOException {
+        garbage.remove(manifest.key());
+        archive.manifest(manifest)
+                .files()
+                .flatMap(file -> file.pieces().stream())
+                .map(Piece::key)
+                .forEach(garbage::remove);
+    }
+
+    private void delete(Collection<String> keys) throws IOException {
+        archive.each(keys, key -> {
+            store.delete(key);
+            return key;
+        });
     }
 }

@@ -24,8 +24,12 @@ import java.util.UUID;
 import org.apache.lucene.util.IOFunction;
 import org.apache.lucene.util.IOUtils;
 
-/** A folder that every node has mounted. */
-record FolderStore(Path folder) implements BlobStore {
+/**
+ * A folder that every node has mounted.
+ *
+ * @param flaw why this node may not change it, if so. It may still restore from it
+ */
+record FolderStore(Path folder, Optional<String> flaw) implements BlobStore {
     /** Refuses a location that leads out of the root, by its name or by a link. */
     static FolderStore under(Optional<Path> root, String location) throws IOException {
         String setting = NodeSetting.SNAPSHOT_ROOT.key();
@@ -41,7 +45,8 @@ record FolderStore(Path folder) implements BlobStore {
                 existing = existing.getParent();
             }
             if (Files.exists(existing) && existing.toRealPath().startsWith(top.toRealPath())) {
-                return new FolderStore(folder);
+                return new FolderStore(
+                        folder, MountTable.ofProcess().describeCachingOfMissingNames(existing.toRealPath()));
             }
         } catch (InvalidPathException _) {
             // Refused like any other.
@@ -51,6 +56,7 @@ record FolderStore(Path folder) implements BlobStore {
 
     @Override
     public void write(String key, byte[] bytes, int length) throws IOException {
+        requireNoFlaw();
         Path file = folder.resolve(key);
         makeDurably(file.getParent());
         Path draft = file.resolveSibling(file.getFileName() + "." + UUID.randomUUID() + ".part");
@@ -67,6 +73,12 @@ record FolderStore(Path folder) implements BlobStore {
         // Another writer may have made these folders, and have yet to sync them.
         for (Path parent = file.getParent(); parent != null && parent.startsWith(folder); parent = parent.getParent()) {
             Durable.syncFolder(parent);
+        }
+    }
+
+    private void requireNoFlaw() throws IOException {
+        if (flaw.isPresent()) {
+            throw new IOException(flaw.get());
         }
     }
 
@@ -110,6 +122,7 @@ record FolderStore(Path folder) implements BlobStore {
     /** A folder goes with its last blob, as in S3. Those at the top stay, since others may be about to write there. */
     @Override
     public void delete(String key) throws IOException {
+        requireNoFlaw();
         Path file = folder.resolve(key);
         Files.deleteIfExists(file);
         if (Path.of(key).getNameCount() > 2) {

@@ -1,13 +1,21 @@
 package io.cutline.snapshot.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.cutline.core.CutlineException;
 import io.cutline.core.data.Mapping;
 import io.cutline.metadata.IndexSettings;
+import io.cutline.snapshot.store.BlobStore;
 import io.cutline.snapshot.store.MemoryStore;
 import java.io.IOException;
+import java.io.InputStream;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -24,6 +32,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.lucene.util.IOFunction;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -47,7 +56,10 @@ class ArchiveSimulationTest {
     /** Runs only while the test's thread waits for it. */
     private final class Node {
         final Semaphore turn = new Semaphore(0);
-        final Archive archive = new Archive(new MemoryStore(blobs, this::step));
+        /** Its clock is wrong by any number of days, and by another each time. */
+        final Archive archive = new Archive(
+                new MemoryStore(blobs, this::step), () -> Instant.EPOCH.plus(Duration.ofDays(random.nextInt(5))));
+
         final CompletableFuture<Void> done = new CompletableFuture<>();
         int stepsLeft;
         int seenBlobs;
@@ -73,14 +85,20 @@ class ArchiveSimulationTest {
                     delete();
                 }
             } catch (IOException | CutlineException e) {
-                assertThat(e).hasMessageFindingMatch("power|same name|too fast");
+                assertThat(e).hasMessageFindingMatch("power|same name|too fast|has no end");
             }
         }
 
         private void delete() throws IOException {
             List<SnapshotName> all = archive.list();
             if (!all.isEmpty() && random.nextInt(3) > 0) {
-                archive.delete(all.get(random.nextInt(all.size())));
+                SnapshotName doomed = all.get(random.nextInt(all.size()));
+                if (random.nextBoolean()) {
+                    archive.purge(doomed);
+                    archive.sweepAfterPurging(Set.of(doomed.id()), List::of);
+                    return;
+                }
+                archive.delete(doomed);
             }
             archive.sweep(List::of);
         }
@@ -130,9 +148,9 @@ class ArchiveSimulationTest {
         SnapshotName raced = observer.list().getFirst();
         Set<String> needed = Set.copyOf(neededKeys());
         observer.delete(raced);
-        observer.sweep(() -> List.of(raced.id()));
+        observer.sweepAllDeleted(() -> List.of(raced.id()));
         assertThat(Sets.difference(needed, blobs.keySet())).isSubsetOf(raced.key());
-        observer.sweep(List::of);
+        observer.sweepAllDeleted(List::of);
         assertThat(blobs).isEmpty();
     }
 
@@ -151,7 +169,7 @@ class ArchiveSimulationTest {
                         if (left.getAndDecrement() == 0) {
                             observer.delete(base);
                             NavigableMap<String, byte[]> swept = new TreeMap<>(blobs);
-                            new Archive(new MemoryStore(swept, () -> {})).sweep(List::of);
+                            new Archive(new MemoryStore(swept, () -> {})).sweepAllDeleted(List::of);
                             doomed.addAll(Sets.difference(blobs.keySet(), swept.keySet()));
                         }
                     })),
@@ -216,6 +234,106 @@ class ArchiveSimulationTest {
         assertThat(finishedByAnother).contains(true);
     }
 
+    /** Of any blob: the store says throughout a sweep that it is missing, to reads or to lists. */
+    @Test
+    void noFalseWordThatABlobIsMissingHarmsASnapshot() throws IOException {
+        random = new SplittableRandom(1);
+        make(observer, "a");
+        make(observer, "b");
+        SnapshotName a = observer.list().getFirst();
+        observer.purge(a);
+        for (int sweeps = 0; sweeps < 2; sweeps++) {
+            NavigableMap<String, byte[]> before = new TreeMap<>(blobs);
+            for (String hidden : before.keySet()) {
+                for (Hiding.From from : Hiding.From.values()) {
+                    try {
+                        new Archive(new Hiding(new MemoryStore(blobs, () -> {}), hidden, from)).sweep(List::of);
+                    } catch (Damaged e) {
+                        assertThat(e).hasMessageContaining("no file is freed");
+                    }
+                    assertThatCode(() -> assertThat(neededKeys()).hasSize(5))
+                            .as("%s hidden from %s", hidden, from)
+                            .doesNotThrowAnyException();
+                    blobs.clear();
+                    blobs.putAll(before);
+                }
+            }
+            observer.sweep(List::of);
+        }
+    }
+
+    private record Hiding(BlobStore store, String hidden, From from) implements BlobStore {
+        enum From {
+            READS,
+            LISTS
+        }
+
+        @Override
+        public void write(String key, byte[] bytes, int length) throws IOException {
+            store.write(key, bytes, length);
+        }
+
+        @Override
+        public <T> Optional<T> read(String key, IOFunction<InputStream, T> reader) throws IOException {
+            return from == From.READS && key.equals(hidden) ? Optional.empty() : store.read(key, reader);
+        }
+
+        @Override
+        public Map<String, Long> list(String folder) throws IOException {
+            return Maps.filterKeys(store.list(folder), key -> from == From.READS || !key.equals(hidden));
+        }
+
+        @Override
+        public void delete(String key) throws IOException {
+            store.delete(key);
+        }
+
+        @Override
+        public int callsAtOnce() {
+            return 1;
+        }
+    }
+
+    @Test
+    void aDeletedSnapshotIsWholeForADayWithWhatItBorrowed() throws IOException {
+        random = new SplittableRandom(1);
+        make(observer, "a");
+        make(observer, "b");
+        observer.purge(observer.list().getFirst());
+        SnapshotName b = observer.list().getFirst();
+        observer.delete(b);
+
+        after(DeletionNote.KEEP_FOR.minusHours(1)).sweep(List::of);
+        assertThat(observer.list()).isEmpty();
+        Archive.Deleted kept = Iterables.getOnlyElement(observer.deleted());
+        assertThat(kept.name()).isEqualTo(b);
+        observer.requireWhole(List.of(observer.manifest(kept.ended().manifests().get(INDEX))));
+
+        after(DeletionNote.KEEP_FOR).sweep(List::of);
+        assertThat(blobs).isEmpty();
+    }
+
+    /** As an earlier build's deletion leaves them. */
+    @Test
+    void filesWithoutAHeadGoADayAfterTheyAreFirstSeenSo() throws IOException {
+        random = new SplittableRandom(1);
+        make(observer, "a");
+        String key = observer.list().getFirst().key();
+        byte[] head = blobs.remove(key);
+        assertThat(observer.sweepAllDeleted(List::of).getCount()).isZero();
+        blobs.put(key, head);
+        observer.sweep(List::of);
+
+        blobs.remove(key);
+        assertThat(after(Duration.ofDays(2)).sweep(List::of).getCount()).isZero();
+        after(Duration.ofDays(4)).sweep(List::of);
+        assertThat(blobs).isEmpty();
+    }
+
+    private Archive after(Duration time) {
+        return new Archive(new MemoryStore(blobs, () -> {}), InstantSource.offset(InstantSource.system(), time));
+    }
+
     private boolean isSuccess(SnapshotName snapshot) throws IOException {
         return observer.ended(snapshot)
                 .filter(ended -> ended.failure().isEmpty())
@@ -243,6 +361,13 @@ class ArchiveSimulationTest {
             }
         }
         observer.sweep(List::of);
+        after(DeletionNote.KEEP_FOR).sweep(List::of);
+        // A note stays as long as a piece of its snapshot does.
+        List<DeletionNote> notes = observer.deletionNotes();
+        assertThat(notes)
+                .allMatch(note -> blobs.ceilingKey(Archive.folderOf(note.id()))
+                        .contains(note.id().toString()));
+        notes.forEach(note -> blobs.remove(note.key()));
         assertThat(blobs.keySet()).as("seed %d", seed).isEqualTo(neededKeys());
     }
 

@@ -45,6 +45,30 @@ class BlobStoresTest {
 
     @ParameterizedTest
     @CsvSource({
+        "/mnt/shared files/r, true",
+        "/mnt/shared files/fresh/r, false",
+        "/mnt/shared files2, false",
+        "/mnt/pos, false"
+    })
+    void aMountThatCachesMissingNamesIsReadAndNotChanged(String location, boolean isRefused) throws IOException {
+        MountTable mounts = new MountTable(List.of(
+                "/dev/vda / ext4 rw 0 0",
+                "nas:/a /mnt/shared\\040files nfs4 rw,vers=4.1,hard 0 0",
+                "nas:/b /mnt/shared\\040files/fresh nfs4 rw,lookupcache=none,hard 0 0",
+                "nas:/c /mnt/pos nfs rw,lookupcache=pos 0 0"));
+        Optional<String> flaw = mounts.describeCachingOfMissingNames(Path.of(location));
+        assertThat(flaw.isPresent()).isEqualTo(isRefused);
+        if (isRefused) {
+            Files.write(disk.resolve("x"), new byte[1]);
+            BlobStore store = new FolderStore(disk, flaw);
+            assertThatThrownBy(() -> store.write("y", new byte[1], 1)).hasMessageContaining("lookupcache=none");
+            assertThatThrownBy(() -> store.delete("x")).hasMessageContaining("lookupcache=none");
+            assertThat(store.read("x", _ -> true)).isPresent();
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
         "endpoint, http://user:hidden@127.0.0.1:1, endpoint",
         "secret_key, hidden, access_key",
         "secretkey, hidden, secretkey",

@@ -1,0 +1,33 @@
+# One stale "no such file" during a sweep destroyed a snapshot (N2)
+
+Found by a model's reading of what the code assumes of NFS, at 09c368c4. [Bug 126](126-empty-listing.md) had left it as a lead.
+
+**How it showed.** `repro/fixed/stale_name_destroys_a_snapshot.py`: `b` borrows from `a`, `a` is deleted, and `b`'s `ended` is hidden during one `_cleanup`.
+That freed 4 pieces, and `b` was a `SUCCESS` that could not be restored. Hiding `b`'s name (`head`) freed all 7 of its blobs.
+
+**Cause.** The sweep took four kinds of silence for evidence:
+
+| missing | was taken for | now |
+| --- | --- | --- |
+| a listed snapshot's `ended`, and then its base's manifest | a snapshot in the making that borrows nothing | nothing is freed |
+| a listed snapshot's head | the same | nothing is freed |
+| a name in the list of snapshots | a deletion | its files, and those that it borrows, stay until a note of that is a day old |
+| `ended` in the list of files | a deleted snapshot that no restore reads | any file of it that would go stops the sweep |
+
+**Fix.** A deletion first copies the head to `deleted/NAME.ID.MILLIS`. That is the positive evidence, and it also lets the snapshot be restored for a day, which limits the harm of a `DELETE` that a proxy held back.
+A sweep that finds files with neither a head nor a note writes a nameless note, and any sweep that sees the head removes that. So one false answer, or a minute of them, frees nothing.
+Notes only add to what is spared. The old argument for safety, which needs no clock, therefore stands, and the simulation gives each node a clock that is wrong by days.
+
+Agreement on a snapshot's outcome (`Flags`) rests on missing names too, and cannot wait a day. So a node changes nothing on an NFS mount that caches them, by the table of mounts.
+For other file systems, verification has each node look for the probe before it exists and after. A node may still restore from such a mount, since that may be an emergency.
+
+**Options.**
+- *Undeleting* a snapshot would break the rule that a piece which nobody needs is never needed again. A restore from the note has no such race: at worst it fails.
+- *A repository setting* for the day would be refused by 09c368c4 nodes during an upgrade. `?purge` needs no wire level, and also serves a repository that has no room for a note.
+- *Asking twice* was no fix, since a cache repeats itself.
+
+**Tests.** The script failed on 09c368c4 in both forms. `ArchiveSimulationTest` hides each blob in turn from reads and from lists. NFS itself was not run, nor the probe against a caching mount.
+
+**Cost.** A deleted snapshot's own files stay for a day. A sweep makes one more list.
+
+**Left.** Files go if a snapshot is missing from the list of names in two sweeps a day apart, with none between, or from both lists at once while a base's day is over. A 09c368c4 node that sweeps the same repository keeps no day.
