@@ -65,7 +65,7 @@ public interface Admin {
     /** Makes all the changes at once, or none. Completes when no node can go by the aliases as they were. */
     CompletableFuture<Void> changeAliases(List<AliasChange> changes);
 
-    /** Likewise, or fails with VERSION_CONFLICT if any index has one of those aliases' names. It needs wire level 8. */
+    /** Likewise, or fails with VERSION_CONFLICT if any index has one of those aliases' names. */
     CompletableFuture<Void> addUnusedAliases(List<AliasChange> changes);
 
     /** Likewise, for saved views. */

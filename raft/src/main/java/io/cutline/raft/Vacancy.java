@@ -2,7 +2,6 @@ package io.cutline.raft;
 
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.wire.Since;
-import io.cutline.core.wire.WireLevel;
 import io.cutline.raft.recovery.LogView;
 import io.cutline.raft.recovery.Voters;
 import java.time.Duration;
@@ -64,7 +63,7 @@ final class Vacancy {
         if (isOver.getAsBoolean()) {
             return false;
         }
-        legacy.set(Optional.of(left).filter(_ -> WireLevel.allows(8) && servedTerm.get() == term));
+        legacy.set(Optional.of(left).filter(_ -> servedTerm.get() == term));
         return true;
     }
 

@@ -5,7 +5,6 @@ import io.cutline.cluster.meta.Command;
 import io.cutline.cluster.meta.IndexRules;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
-import io.cutline.core.wire.WireLevel;
 import io.cutline.metadata.AliasWrites;
 import io.cutline.metadata.ClusterState;
 import io.cutline.metadata.GroupInfo;
@@ -155,9 +154,7 @@ public final class Restore {
                     .templates()
                     .forEach(template -> plan.offer(template.name(), new Command.PutTemplate(template, true)));
         }
-        if (WireLevel.allows(8)) {
-            plan.steps.addFirst(new Command.RequireUnused(aliases()));
-        }
+        plan.steps.addFirst(new Command.RequireUnused(aliases()));
         return new Command.Together(plan.steps);
     }
 

@@ -10,7 +10,6 @@ import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.rpc.BootClock;
-import io.cutline.core.wire.WireLevel;
 import io.cutline.metadata.AccessChange;
 import io.cutline.metadata.Admin;
 import io.cutline.metadata.AliasChange;
@@ -168,8 +167,7 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
                 awaitDeleted(name, current, deadlineNanos);
                 return;
             }
-            Optional<UUID> meant =
-                    Optional.of(current.requireIndex(name).uuid()).filter(_ -> WireLevel.allows(8));
+            Optional<UUID> meant = Optional.of(current.requireIndex(name).uuid());
             long version = metadata.submit(new Command.DeleteIndex(name, meant)).get();
             ClusterState state = metadata.state().version() >= version
                     ? metadata.state()
@@ -278,8 +276,7 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
         IndexInfo open = awaitOpen(index);
         UUID meant = known.orElse(open.uuid());
         HeldMappings held = heldMappings(open);
-        Command plain = given.apply(held);
-        Command command = new Command.Together(List.of(new Command.RequireIndex(index, meant), plain));
+        Command command = new Command.Together(List.of(new Command.RequireIndex(index, meant), given.apply(held)));
         ClusterState state = metadata.state();
         IndexInfo wanted = command.applyTo(state).requireIndex(index);
         List<Mapping.Field> fields = Stream.concat(
@@ -297,7 +294,7 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
             heldMappings(wanted).refuseClashes(fields);
         }
         // A node that lacked the field would leave it out of *, and could take its name for an outer query's column.
-        CompletableFuture<Void> spread = metadata.spreadToLeased(change(WireLevel.allows(8) ? command : plain));
+        CompletableFuture<Void> spread = metadata.spreadToLeased(change(command));
         IndexInfo changed = awaitOpen(index);
         if (!changed.uuid().equals(meant)) {
             throw ErrorCode.UNAVAILABLE.error("index [", index, "] was replaced meanwhile");

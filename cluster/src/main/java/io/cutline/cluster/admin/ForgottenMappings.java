@@ -3,7 +3,6 @@ package io.cutline.cluster.admin;
 import io.cutline.cluster.meta.Command;
 import io.cutline.cluster.meta.MetadataClient;
 import io.cutline.cluster.write.Documents;
-import io.cutline.core.wire.WireLevel;
 import io.cutline.metadata.ClusterState;
 import io.cutline.metadata.IndexInfo;
 import java.time.Duration;
@@ -39,7 +38,6 @@ public final class ForgottenMappings {
         ClusterState state = metadata.state();
         int rescues = state.metadata().rescue().number();
         if (rescues == 0
-                || !WireLevel.allows(8)
                 || !metadata.leader().equals(Optional.of(metadata.self().name()))) {
             recalls.clear();
             return;

@@ -28,7 +28,7 @@ public record WriteEntry(
         List<Part> parts,
         @Since(8) @Added(tag = 0) boolean shippedZones) {
     WriteEntry(long timeMillis, Optional<Mapping> mapping, List<Part> parts) {
-        this(timeMillis, mapping, parts, ZoneEdition.inForce() == ZoneEdition.SHIPPED);
+        this(timeMillis, mapping, parts, true);
     }
 
     Shard.Stamp stampAt(Position position) {

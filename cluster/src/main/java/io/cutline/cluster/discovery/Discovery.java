@@ -56,6 +56,7 @@ public final class Discovery implements AutoCloseable {
     private final RecentGreetings greetings = new RecentGreetings();
     private final Newcomers newcomers = new Newcomers();
     private final GreetingTurns turns;
+    private final LevelFloor levelFloor;
     private final UUID process = UUID.randomUUID();
     private final Scheduler thread;
     private final long startNanos;
@@ -105,6 +106,7 @@ public final class Discovery implements AutoCloseable {
         this.transport = transport;
         this.folder = folder;
         hasOtherSeed = seedsKeptUp;
+        levelFloor = new LevelFloor(transport.level(), startNanos);
         addressBook = new AddressBook(transport);
         roster = folder.readRoster();
         turns = new GreetingTurns(self.name(), roster.isEmpty());
@@ -289,8 +291,12 @@ public final class Discovery implements AutoCloseable {
         return addressBook.greeters();
     }
 
-    /** Why this node waits for its seeds or for {@link #confirmAlone}, if it does. */
+    /** Why this node waits for an upgrade of its peers, for its seeds or for {@link #confirmAlone}, if it does. */
     public Optional<String> doubt() {
+        return levelFloor.doubt().or(this::doubtOfDisk);
+    }
+
+    private Optional<String> doubtOfDisk() {
         if (awaitsSeeds && !checked) {
             return Optional.of(
                     "this node waits for every seed of " + seeds
@@ -375,10 +381,12 @@ public final class Discovery implements AutoCloseable {
     private CompletableFuture<Void> actOn(DiscoveryRound round) {
         unlisted = turns.unlisted(lastState);
         List<Hello> peers = round.cluster().map(round::peersIn).orElse(List.of());
+        if (!levelFloor.admits(round, peers, greeter.hasSeedOfOtherVersion(), thread.nanoTime())) {
+            return CompletableFuture.completedFuture(null);
+        }
         metItsCluster = metItsCluster || !peers.isEmpty();
         greetings.hear(peers, thread.nanoTime());
         for (Hello peer : peers) {
-            transport.level().raiseTo(peer.level());
             if (roster.map(peer::sharesHistoryWith).orElse(true)) {
                 addressBook.greetedBy(peer);
                 peer.roster().ifPresent(this::adopt);
@@ -398,16 +406,9 @@ public final class Discovery implements AutoCloseable {
                 transport.level().raiseTo(transport.level().newest());
             }
         });
-        if (!checked && !mayBeAheadOfItsCluster(round)) {
+        if (!checked) {
             check(round);
         }
-    }
-
-    /** If the others still speak an earlier version, they will not have this node. Its folder must then stay one that their build opens. */
-    private boolean mayBeAheadOfItsCluster(DiscoveryRound round) {
-        boolean mayYetBeRefused =
-                !round.everySeedAnswered() && thread.nanoTime() - startNanos < COMPLAIN_EVERY.toNanos();
-        return !folder.isStamped() && !metItsCluster && (mayYetBeRefused || greeter.hasSeedOfOtherVersion());
     }
 
     private void check(DiscoveryRound round) {
@@ -487,15 +488,15 @@ public final class Discovery implements AutoCloseable {
             return;
         }
         complainAtNanos = thread.nanoTime() + COMPLAIN_EVERY.toNanos();
-        if (roster.isEmpty()) {
+        if (awaitsConfirmation || levelFloor.doubt().isPresent()) {
+            doubt().ifPresent(why -> LOG.warn("Waiting, since {}", why));
+        } else if (roster.isEmpty()) {
             LOG.warn(
                     "This node's data folder is empty, and it has heard of no cluster. If it belongs to one, start that cluster's "
                             + "other nodes, and it will join them. Only if the cluster is new, start every seed and then run, "
                             + "once: cutline admin init --http {}{}",
                     self.http(),
                     greeter.silence());
-        } else if (awaitsConfirmation) {
-            doubt().ifPresent(why -> LOG.warn("Waiting, since {}", why));
         } else if (!metItsCluster && greeter.hasSeedOfOtherVersion()) {
             LOG.warn(
                     "This build cannot join the seeds' build. Go back to theirs, or stop every node and start all with one.{}",
@@ -524,7 +525,8 @@ public final class Discovery implements AutoCloseable {
                 leader.get().isPresent(),
                 self.http(),
                 newcomers.count(thread.nanoTime()),
-                transport.level().inForce());
+                transport.level().inForce(),
+                transport.level().newest());
     }
 
     @Override

@@ -17,6 +17,7 @@ import java.util.stream.Stream;
  * @param led whether it is in touch with a leader of the metadata
  * @param newcomers how many nodes with empty folders have lately greeted it
  * @param level the wire level in force for it
+ * @param newestLevel the highest that its build knows, or 0 from 09c368c4 and before. It is sent at every level, since it is needed at the lowest
  */
 record Hello(
         String name,
@@ -29,7 +30,8 @@ record Hello(
         @Added(tag = 6, skippable = true) boolean led,
         @Added(tag = 7, skippable = true) String http,
         @Added(tag = 8, skippable = true) int newcomers,
-        @Added(tag = 20, skippable = true) int level) {
+        @Added(tag = 20, skippable = true) int level,
+        @Added(tag = 21, skippable = true) int newestLevel) {
     boolean sharesHistoryWith(Roster other) {
         return roster.filter(other::sharesHistoryWith).isPresent();
     }

@@ -242,7 +242,7 @@ public final class DataFolder implements RosterDisk, AutoCloseable {
         }
     }
 
-    @Override
+    /** Whether the folder has a format that is a wire level. Those of formats 4 and 5 have not. */
     public boolean isStamped() {
         return format >= WireLevel.OLDEST;
     }

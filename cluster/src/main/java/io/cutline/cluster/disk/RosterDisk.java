@@ -10,9 +10,6 @@ public interface RosterDisk {
 
     void writeRoster(Roster roster) throws IOException;
 
-    /** Whether the folder has a format that this build writes. Until then the older build that wrote it can still open it. */
-    boolean isStamped();
-
     /** Whether the node has been seen not to be a sole seed on a disk from before its cluster grew. */
     boolean isVouchedFor();
 

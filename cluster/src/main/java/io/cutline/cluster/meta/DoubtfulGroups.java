@@ -1,6 +1,5 @@
 package io.cutline.cluster.meta;
 
-import io.cutline.core.wire.WireLevel;
 import io.cutline.metadata.ClusterState;
 import io.cutline.metadata.GroupChange;
 import io.cutline.metadata.GroupInfo;
@@ -80,8 +79,7 @@ final class DoubtfulGroups {
     /** Call it often. It asks for the new generations, unless it is waiting for an answer. */
     void askAboutRestores(long nowNanos, Function<Command, CompletableFuture<?>> leader) {
         if (asked.isDone()
-                && first.filter(look -> !look.generations().isEmpty()).isPresent()
-                && WireLevel.allows(8)) {
+                && first.filter(look -> !look.generations().isEmpty()).isPresent()) {
             Map<UUID, Integer> doubted = epochs(nowNanos);
             List<GroupChange> changes = restoringIn(machine.state())
                     .filter(group -> doubted.containsKey(group.id()))

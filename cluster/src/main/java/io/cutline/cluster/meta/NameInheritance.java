@@ -4,7 +4,6 @@ import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
 import io.cutline.core.wire.Since;
-import io.cutline.core.wire.WireLevel;
 import io.cutline.metadata.FormerNames;
 import io.cutline.metadata.NamedCut;
 import java.time.Duration;
@@ -43,8 +42,7 @@ public final class NameInheritance {
                                 NamedCut::pin, cut -> metadata.listedFor(cut).toNanos())))));
         metadata.joined()
                 .thenRun(() -> metadata.state().metadata().members().stream()
-                        .filter(voter -> WireLevel.allows(8)
-                                && !voter.equals(transport.self())
+                        .filter(voter -> !voter.equals(transport.self())
                                 && !metadata.state().indices().isEmpty())
                         .forEach(voter -> {
                             long askedNanos = scheduler.nanoTime();

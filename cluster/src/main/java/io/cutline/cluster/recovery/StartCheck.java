@@ -7,7 +7,6 @@ import io.cutline.cluster.disk.ReplicaFolder;
 import io.cutline.cluster.disk.ReplicaFolder.Mark;
 import io.cutline.cluster.meta.Command;
 import io.cutline.cluster.meta.MetadataClient;
-import io.cutline.core.wire.WireLevel;
 import io.cutline.metadata.ClusterState;
 import io.cutline.metadata.GroupInfo;
 import io.cutline.metadata.Holder;
@@ -145,8 +144,7 @@ public final class StartCheck {
                 CheckedFile.write(folder.stopToken(), Long.class, new SecureRandom().nextLong());
                 List<LastServed> notes = new ArrayList<>();
                 for (LastServed note : due) {
-                    notes.add(note.stoppedAt(
-                            WireLevel.allows(8) ? lastWriteOf(note.group()) : lastLoggedWriteOf(note.group())));
+                    notes.add(note.stoppedAt(lastWriteOf(note.group())));
                 }
                 metadata.submit(new Command.NoteStops(notes))
                         .orTimeout(NOTE_LIMIT.toMillis(), TimeUnit.MILLISECONDS)

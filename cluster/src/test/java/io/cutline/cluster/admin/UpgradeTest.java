@@ -1,5 +1,6 @@
 package io.cutline.cluster.admin;
 
+import static io.cutline.core.wire.WireLevel.LEAST_SHARED;
 import static io.cutline.core.wire.WireLevel.NEWEST;
 import static io.cutline.core.wire.WireLevel.OLDEST;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -62,7 +63,12 @@ class UpgradeTest {
         final NodeInfo info;
 
         Node(String name, int build) throws IOException {
-            level = new WireLevel(OLDEST, build);
+            this(name, build, LEAST_SHARED);
+        }
+
+        /** @param startsAt is raised to the format of its folder, if it has one */
+        Node(String name, int build, int startsAt) throws IOException {
+            level = new WireLevel(startsAt, build);
             folder = DataFolder.open(root.resolve(name), name, level);
             transport = new NettyTransport(
                     name, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), Optional.empty(), level);
@@ -138,14 +144,14 @@ class UpgradeTest {
     void theLevelRisesOnlyOnceEveryMemberHasTheBuild() throws IOException {
         Node a = member("a", NEWEST);
         Node b = member("b", NEWEST);
-        Node older = member("c", OLDEST);
+        Node older = member("c", LEAST_SHARED);
         assertThatThrownBy(() -> a.finishWith(b, older)).hasMessageContaining("nodes [c] run a build that lacks");
         older.stop();
         listed.put("c", older.info.asDown());
         assertThatThrownBy(() -> a.finishWith(b)).hasMessageContaining("nodes [c] do not answer");
         Node c = member("c", NEWEST);
-        assertThat(a.call(c)).isEqualTo(OLDEST);
-        assertAt(OLDEST, a, b, c);
+        assertThat(a.call(c)).isEqualTo(LEAST_SHARED);
+        assertAt(LEAST_SHARED, a, b, c);
 
         a.finishWith(b, c);
         assertAt(NEWEST, a, b, c);
@@ -164,7 +170,7 @@ class UpgradeTest {
         Node b = member("b", NEWEST);
         Path inTheWay = Files.createDirectory(root.resolve("b/node.new"));
         assertThatThrownBy(() -> a.finishWith(b)).hasMessageContaining("node b cannot write");
-        assertThat(b.call(a)).isEqualTo(OLDEST);
+        assertThat(b.call(a)).isEqualTo(LEAST_SHARED);
         Files.delete(inTheWay);
         b.finishWith(a);
         assertAt(NEWEST, a, b);
@@ -174,10 +180,10 @@ class UpgradeTest {
     void aRestartDoesNotRaiseTheLevelWhileAnyMemberCanGoBack() throws IOException {
         Node a = cutShortBesideB();
         a.stop();
-        Node older = member("b", OLDEST);
+        Node older = member("b", LEAST_SHARED);
         Node restarted = member("a", NEWEST);
-        assertThat(restarted.level.inForce()).isEqualTo(OLDEST);
-        assertThat(older.call(restarted)).isEqualTo(OLDEST);
+        assertThat(restarted.level.inForce()).isEqualTo(LEAST_SHARED);
+        assertThat(older.call(restarted)).isEqualTo(LEAST_SHARED);
 
         older.stop();
         restarted.stop();
@@ -190,7 +196,7 @@ class UpgradeTest {
     @Test
     void aBarredFolderKeepsEachLevelThatItsNodeHasStoredAt() throws IOException {
         Node a = cutShortBesideB();
-        for (int heard = OLDEST; heard <= NEWEST; heard++) {
+        for (int heard = LEAST_SHARED; heard <= NEWEST; heard++) {
             a.level.raiseTo(heard);
             a.folder.stamp();
             a.stop();
@@ -223,38 +229,38 @@ class UpgradeTest {
 
         Node outsider = new Node("d", NEWEST);
         outsider.call(a);
-        assertThat(a.call(outsider)).isEqualTo(OLDEST);
+        assertThat(a.call(outsider)).isEqualTo(LEAST_SHARED);
     }
 
     @Test
     void anOlderBuildIsThenRefusedBothWaysAlsoOnOpenConnections() throws IOException {
         Node a = member("a", NEWEST);
-        Node older = member("b", OLDEST);
+        Node older = member("b", LEAST_SHARED);
         a.call(older);
         older.call(a);
         a.level.raiseTo(NEWEST);
         assertThatThrownBy(() -> older.call(a)).hasMessageContaining("node b runs a build that is too old");
         assertThatThrownBy(() -> a.call(older)).hasMessageContaining("node b runs a build that is too old");
-        assertAt(OLDEST, older);
+        assertAt(LEAST_SHARED, older);
     }
 
     @Test
     void aNewClusterHasItsFoundersLevelWhichANewcomerTakesWithTheRoster() throws IOException {
-        Node founder = new Node("a", NEWEST);
+        Node founder = new Node("a", NEWEST, OLDEST);
         founder.discover(founder).found(PATIENCE).join();
         await().atMost(PATIENCE).until(() -> founder.level.inForce() == NEWEST);
-        Node newcomer = new Node("b", NEWEST);
+        Node newcomer = new Node("b", NEWEST, OLDEST);
         await().atMost(PATIENCE).until(newcomer.discover(founder)::roster, Optional::isPresent);
         assertAt(NEWEST, newcomer);
     }
 
     @Test
     void aNewerNewcomerKeepsToItsClustersLevel() throws IOException {
-        Node founder = new Node("a", OLDEST);
+        Node founder = new Node("a", LEAST_SHARED);
         founder.discover(founder).found(PATIENCE).join();
-        Node newcomer = new Node("b", NEWEST);
+        Node newcomer = new Node("b", NEWEST, OLDEST);
         await().atMost(PATIENCE).until(newcomer.discover(founder)::roster, Optional::isPresent);
-        assertAt(OLDEST, founder, newcomer);
+        assertAt(LEAST_SHARED, founder, newcomer);
     }
 
     /** Without a roster it opens no replica, and so does not stamp the folder. */
@@ -270,7 +276,7 @@ class UpgradeTest {
             refusals.incrementAndGet();
             throw ErrorCode.UNAVAILABLE.error("it speaks version 5 of the protocol, not 7");
         });
-        Node ahead = new Node("a", NEWEST);
+        Node ahead = new Node("a", NEWEST, OLDEST);
         Discovery discovery = ahead.discover(seed);
         await().atMost(PATIENCE).until(() -> refusals.get() > 2);
         assertThat(discovery.roster()).isEmpty();
@@ -279,6 +285,51 @@ class UpgradeTest {
         seed.folder.writeRoster(roster);
         seed.discover(ahead);
         await().atMost(PATIENCE).until(discovery::roster, Optional::isPresent);
+    }
+
+    @Test
+    void aNodeOpensNothingBesideAnEarlierBuildBelowTheLeastLevelAndSaysWhy() throws IOException {
+        Node earlier = onFolderOfLevel7("b", 7);
+        Node ahead = onFolderOfLevel7("a", NEWEST);
+        Node empty = new Node("c", NEWEST, OLDEST);
+        earlier.discover(earlier);
+        for (Node node : List.of(ahead, empty)) {
+            Discovery discovery = node.discover(earlier);
+            await().atMost(PATIENCE).until(discovery::doubt, Optional::isPresent);
+            assertThat(discovery.doubt().orElseThrow())
+                    .contains("node b runs an earlier", "09c368c4", "finish-upgrade");
+            assertThat(discovery.roster()).isEmpty();
+        }
+        assertAt(7, earlier, ahead);
+        assertThat(empty.folder.readRoster()).isEmpty();
+    }
+
+    @Test
+    void aCallFromAClusterBelowTheLeastLevelIsRefusedUntilItsUpgradeIsFinished() throws IOException {
+        Node ahead = onFolderOfLevel7("a", NEWEST);
+        Node unfinished = onFolderOfLevel7("b", LEAST_SHARED);
+        assertThatThrownBy(() -> unfinished.call(ahead)).hasMessageContainingAll("09c368c4", "finish-upgrade");
+        unfinished.level.raiseTo(LEAST_SHARED);
+        assertThat(unfinished.call(ahead)).isEqualTo(LEAST_SHARED);
+    }
+
+    @Test
+    void afterAFullStopTheFoldersOfAnEarlierLevelOpenAtTheLeast() throws IOException {
+        Node a = onFolderOfLevel7("a", NEWEST);
+        Node b = onFolderOfLevel7("b", NEWEST);
+        for (Discovery discovery : List.of(a.discover(b), b.discover(a))) {
+            await().atMost(PATIENCE).until(discovery::roster, Optional::isPresent);
+        }
+        assertThat(List.of(a.level.inForce(), b.level.inForce())).containsOnly(LEAST_SHARED);
+    }
+
+    private Node onFolderOfLevel7(String name, int build) throws IOException {
+        try (DataFolder earlier = DataFolder.open(root.resolve(name), name, new WireLevel(7, 7))) {
+            earlier.writeRoster(Roster.of(state().join()));
+        }
+        Node node = new Node(name, build, OLDEST);
+        node.transport.joinCluster(CLUSTER);
+        return node;
     }
 
     /** A crash may have left only the first of the two files stamped. */

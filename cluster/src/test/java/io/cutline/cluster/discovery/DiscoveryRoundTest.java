@@ -85,6 +85,7 @@ class DiscoveryRoundTest {
                 false,
                 "",
                 0,
+                0,
                 0);
     }
 
@@ -100,6 +101,7 @@ class DiscoveryRoundTest {
                 List.of(),
                 false,
                 "",
+                0,
                 0,
                 0);
     }

@@ -74,6 +74,7 @@ class GreetingTurnsTest {
                 false,
                 "",
                 newcomers,
+                0,
                 0);
     }
 }

@@ -5,12 +5,18 @@ import java.lang.reflect.AnnotatedElement;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * What a node may send and store. A build can write every level from {@link #OLDEST} to {@link #NEWEST}, and keeps to the one that is
+ * What a node may send and store. A build can write every level from {@link #LEAST_SHARED} to {@link #NEWEST}, and keeps to the one that is
  * <em>in force</em>, which every member of its cluster can read. That never falls. Thread-safe. See docs/internals/encoding.md.
  */
 public final class WireLevel {
     /** That of a node which names none. It rises only with the transport's version, and so with a full stop. */
     public static final int OLDEST = 6;
+
+    /**
+     * The least at which this build takes part in a cluster, so only what came later need ask {@link #allows}. A node whose folder is below
+     * it only greets its peers until it has reached it.
+     */
+    public static final int LEAST_SHARED = 8;
 
     public static final int NEWEST = 9;
 
@@ -55,6 +61,13 @@ public final class WireLevel {
     public static String describeNeed(String what, int level) {
         return "%s needs wire level %d, and the cluster is at %d. Upgrade every node, and then run: cutline admin finish-upgrade"
                 .formatted(what, level, OF_PROCESS.inForce());
+    }
+
+    /** Why this build shares no cluster with that peer, whose level is below {@link #LEAST_SHARED}. */
+    public static String describeEarlierPeer(String peer) {
+        return ("%s runs an earlier build below wire level %d, with which this build shares no cluster. Run 09c368c4 on every node, and "
+                        + "`cutline admin finish-upgrade` there, first. Or else stop every node, and then start all with this build")
+                .formatted(peer, LEAST_SHARED);
     }
 
     public int inForce() {

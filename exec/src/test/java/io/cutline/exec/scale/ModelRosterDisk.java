@@ -21,11 +21,6 @@ final class ModelRosterDisk implements RosterDisk {
     }
 
     @Override
-    public boolean isStamped() {
-        return true;
-    }
-
-    @Override
     public boolean isVouchedFor() {
         return true;
     }

@@ -90,7 +90,9 @@ final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
 
     private void greet(Channel channel, Frame.Hello hello, WireIn body) {
         if (hello.version() != Frame.WIRE_VERSION) {
-            services.reportOtherBuild(hello.from(), speaks(hello.version(), Frame.WIRE_VERSION));
+            services.reportOtherBuild(
+                    hello.from(),
+                    speaks(hello.version(), Frame.WIRE_VERSION) + ". Run the same version of Cutline on every node");
             refuse(channel, speaks(Frame.WIRE_VERSION, hello.version()));
         } else if (!hello.to().orElse(self).equals(self)) {
             refuse(channel, "node " + self + " is at its address");
@@ -127,17 +129,14 @@ final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
                     "it belongs to another cluster, " + services.cluster().orElseThrow());
             return;
         }
-        WireLevel level = services.level();
-        int inForce = Math.max(level.inForce(), request.level());
-        if (inForce > Math.min(level.newest(), peersNewestLevel)) {
-            String why = "the cluster is at wire level %d, and node %s runs a build that is too old for it"
-                    .formatted(inForce, inForce > peersNewestLevel ? peer : self);
-            services.reportOtherBuild(peer, why);
-            refuse(channel, why);
+        Optional<String> clash = clashOfLevels(request);
+        if (clash.isPresent()) {
+            services.reportOtherBuild(peer, clash.get());
+            refuse(channel, clash.get());
             return;
         }
         if (isOfThisCluster(request)) {
-            level.raiseTo(request.level());
+            services.level().raiseTo(request.level());
         }
         // The connection stays, since the call that takes a node into another history is answered over it.
         services.find(request.rpc())
@@ -145,6 +144,21 @@ final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
                 .ifPresentOrElse(
                         service -> answer(request, service, body),
                         () -> channelWriter.send(new Frame.NotServed(request.id()).encode()));
+    }
+
+    private Optional<String> clashOfLevels(Frame.Request request) {
+        WireLevel level = services.level();
+        int inForce = Math.max(level.inForce(), request.level());
+        if (inForce > Math.min(level.newest(), peersNewestLevel)) {
+            return Optional.of("the cluster is at wire level %d, and node %s runs a build that is too old for it"
+                    .formatted(inForce, inForce > peersNewestLevel ? peer : self));
+        }
+        // A caller that has joined no cluster has yet to learn a level. One of a later build waits for it, as this node
+        // does.
+        boolean servesBelowTheLeast = request.cluster().isPresent()
+                && inForce < WireLevel.LEAST_SHARED
+                && peersNewestLevel <= WireLevel.LEAST_SHARED;
+        return servesBelowTheLeast ? Optional.of(WireLevel.describeEarlierPeer("node " + peer)) : Optional.empty();
     }
 
     private boolean isOfThisCluster(Frame.Request request) {

@@ -87,7 +87,7 @@ final class Services {
         long now = System.nanoTime();
         long due = reportAtNanos.get();
         if (now - due >= 0 && reportAtNanos.compareAndSet(due, now + REPORT_EVERY.toNanos())) {
-            LOG.warn("Refused node {}: {}. Run the same version of Cutline on every node", node, why);
+            LOG.warn("Refused node {}: {}", node, why);
         }
     }
 

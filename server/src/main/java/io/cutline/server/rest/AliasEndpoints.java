@@ -8,7 +8,6 @@ import io.cutline.core.ErrorCode;
 import io.cutline.core.Glob;
 import io.cutline.core.access.Audit;
 import io.cutline.core.access.Right;
-import io.cutline.core.wire.WireLevel;
 import io.cutline.cut.CutService;
 import io.cutline.metadata.Admin;
 import io.cutline.metadata.AliasChange;
@@ -145,9 +144,6 @@ public final class AliasEndpoints {
 
     /** A query through an alias needs a cut from after its last change. Waiting for one here spares those that follow. */
     private Reply change(boolean ifUnused, List<AliasChange> changes) {
-        if (ifUnused) {
-            WireLevel.require(8, IF_UNUSED);
-        }
         (ifUnused ? admin.addUnusedAliases(changes) : admin.changeAliases(changes)).join();
         ClusterState state = catalog.state();
         cuts.awaitVisible(changes.stream()

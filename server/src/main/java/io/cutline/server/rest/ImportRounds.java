@@ -1,7 +1,6 @@
 package io.cutline.server.rest;
 
 import com.google.common.primitives.Ints;
-import io.cutline.core.wire.WireLevel;
 import io.cutline.metadata.Admin;
 import io.cutline.metadata.IndexInfo;
 import io.cutline.server.http.Request;
@@ -25,12 +24,9 @@ public final class ImportRounds {
 
     /** Gives a request's writes its round, if it names one. A restore's are copies too, in a round that never ends. */
     static UnaryOperator<Write> of(Request request) {
-        int round = RestoreKey.isIn(request) && WireLevel.allows(8)
+        int round = RestoreKey.isIn(request)
                 ? Integer.MAX_VALUE
                 : Ints.saturatedCast(Conditions.count(NAME, request.param(NAME).orElse("0")));
-        if (round > 0) {
-            WireLevel.require(8, NAME);
-        }
         return round == 0 ? UnaryOperator.identity() : write -> write.readInRound(round);
     }
 

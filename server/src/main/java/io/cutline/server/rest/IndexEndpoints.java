@@ -9,7 +9,6 @@ import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.access.Right;
 import io.cutline.core.data.Mapping;
-import io.cutline.core.wire.WireLevel;
 import io.cutline.cut.named.NamedCuts;
 import io.cutline.metadata.Admin;
 import io.cutline.metadata.ClusterState;
@@ -203,7 +202,7 @@ public final class IndexEndpoints {
                 .ifPresent(replicas ->
                         admin.setReplicas(index.name(), replicas, forced).join());
         keepDeletes.ifPresent(millis -> admin.keepDeletes(index.name(), millis).join());
-        if (keepDeletes.orElse(0) == Mapping.WHILE_IMPORTED.toMillis() && WireLevel.allows(8)) {
+        if (keepDeletes.orElse(0) == Mapping.WHILE_IMPORTED.toMillis()) {
             int round = admin.beginImportRound(index, 0).join();
             return Reply.of(200, Json.object().put("acknowledged", true).put(ImportRounds.NAME, round));
         }

@@ -11,7 +11,6 @@ import io.cutline.core.data.FieldOption;
 import io.cutline.core.data.FieldType;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.data.Table;
-import io.cutline.core.wire.WireLevel;
 import io.cutline.server.http.Json;
 import io.cutline.shard.document.DocumentParser;
 import java.util.ArrayList;
@@ -231,13 +230,11 @@ final class MappingJson {
         }
     }
 
-    /** For an option that new fields have unasked, once every node knows it. A field that was mapped without it stays so. */
+    /** For an option that new fields have unasked. A field that was mapped without it stays so. */
     private boolean isWanted(FieldOption option, String key, String name, ObjectNode definition) {
         return definition.has(key)
                 ? flag(definition, key, name)
-                : existing.field(name)
-                        .map(known -> known.has(option))
-                        .orElse(option != FieldOption.EMPTY_TAKES_NULL_VALUE || WireLevel.allows(8));
+                : existing.field(name).map(known -> known.has(option)).orElse(true);
     }
 
     private static boolean isNumberWithNullValue(Mapping.Field field) {

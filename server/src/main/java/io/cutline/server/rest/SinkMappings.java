@@ -3,9 +3,7 @@ package io.cutline.server.rest;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Mapping;
-import io.cutline.core.wire.WireLevel;
 import io.cutline.server.http.Json;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -20,8 +18,6 @@ final class SinkMappings {
     private static final String PROPERTIES = "properties";
     private static final String DYNAMIC = "dynamic";
     private static final String KINDS = "match_mapping_type";
-    private static final int ADAPTED_SINCE = 7;
-    private static final int LONGEST_EARLIER_TEMPLATES = 16 << 10;
 
     private SinkMappings() {}
 
@@ -33,22 +29,6 @@ final class SinkMappings {
                 field.removeAll().put("enabled", false);
             }
             leaveOutPoints(property);
-        }
-    }
-
-    /** Refuses a template that a node of an earlier build could not use, for as long as the cluster may have one. */
-    static void requireUsableByAll(JsonNode mappings) {
-        if (!WireLevel.allows(8) && mappings.findValue(MappingJson.EMPTY_TAKES_NULL_VALUE) != null) {
-            throw ErrorCode.UNSUPPORTED.error(
-                    WireLevel.describeNeed("a template with " + MappingJson.EMPTY_TAKES_NULL_VALUE, 8));
-        }
-        if (!WireLevel.allows(ADAPTED_SINCE)
-                && (mappings.path("date_detection").asText().equals("false")
-                        || countFields(mappings) > Mapping.MAX_FIELDS
-                        || mappings.path(MappingJson.TEMPLATES).toString().length() > LONGEST_EARLIER_TEMPLATES)) {
-            throw ErrorCode.UNSUPPORTED.error(WireLevel.describeNeed(
-                    "a template with date_detection off, over 1,000 fields or over 16 KB of dynamic_templates",
-                    ADAPTED_SINCE));
         }
     }
 

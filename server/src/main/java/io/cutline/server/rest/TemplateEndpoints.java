@@ -64,7 +64,6 @@ public final class TemplateEndpoints {
         IndexDefinition trial = request.flag(FROM_BACKUP)
                 ? IndexDefinition.of("x", List.of(template), Json.object())
                 : IndexDefinition.ofNew("x", template);
-        SinkMappings.requireUsableByAll(partsOf(template).path("mappings"));
         IndexRules.checkFields(trial.mapping());
         trial.aliases().forEach(alias -> IndexRules.checkName(alias.alias()));
         if (trial.aliases().size() > IndexInfo.MAX_ALIASES) {

@@ -4,20 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.core.data.Mapping;
-import io.cutline.core.wire.WireLevel;
 import io.cutline.server.http.Json;
 import io.cutline.shard.document.DocumentParser;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 class MappingJsonTest {
     private static final String WITH_NULL_VALUE = """
             {"properties": {"n": {"type": "long", "null_value": 7}}}""";
-
-    @AfterEach
-    void finishUpgrade() {
-        WireLevel.startProcessAt(WireLevel.NEWEST);
-    }
 
     private static Mapping parse(String json, Mapping existing) {
         return existing.with(MappingJson.parse(Json.parse(json.getBytes(UTF_8), "a mapping"), existing));
@@ -29,9 +22,7 @@ class MappingJsonTest {
 
     @Test
     void aFieldFromBeforeTheUpgradeReadsEmptyTextAsItsLogDid() {
-        WireLevel.startProcessAt(7);
-        Mapping earlier = parse(WITH_NULL_VALUE, Mapping.EMPTY);
-        finishUpgrade();
+        Mapping earlier = parse(WITH_NULL_VALUE.replace("7", "7, \"empty_takes_null_value\": false"), Mapping.EMPTY);
 
         assertThat(valueOfEmptyText(earlier)).isNull();
         assertThat(valueOfEmptyText(parse(WITH_NULL_VALUE, Mapping.EMPTY))).isEqualTo(7L);

@@ -1,6 +1,5 @@
 package io.cutline.shard.shape;
 
-import io.cutline.core.wire.WireLevel;
 import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
@@ -33,11 +32,7 @@ public final class ValueList {
 
     /** At most what the nulls before so many values take. */
     public static long mostBytesOfNulls(int values) {
-        return hasRuns() ? (long) SHORTEST_RUN * values : Long.MAX_VALUE;
-    }
-
-    private static boolean hasRuns() {
-        return WireLevel.allows(8);
+        return (long) SHORTEST_RUN * values;
     }
 
     /** Passes over nulls. False if nothing else is left. */
@@ -84,7 +79,7 @@ public final class ValueList {
         private final BytesRefBuilder bytes = new BytesRefBuilder();
 
         public void addNulls(int count) {
-            if (count >= SHORTEST_RUN && hasRuns()) {
+            if (count >= SHORTEST_RUN) {
                 add(NULLS, count);
                 return;
             }

@@ -5,7 +5,6 @@ import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.value.Zone;
-import io.cutline.core.expr.value.ZoneEdition;
 import io.cutline.core.memory.ChildPool;
 import io.cutline.core.memory.Memory;
 import io.cutline.core.memory.MemoryAccount;
@@ -182,8 +181,7 @@ final class Compiler {
     private Planned plan(Shape shape, ClusterState state, CancellationToken watch) {
         // A plan for the aliases and fields of a named cut must not displace that for today's. No zone has an empty
         // name.
-        // Nor may one outlast the rules by which its constants were worked out.
-        String key = (held.isAtNamedCut() ? "0:" : "") + ZoneEdition.inForce() + shape.key();
+        String key = (held.isAtNamedCut() ? "0:" : "") + shape.key();
         // It looks again when its turn comes, since many connections send a new query at once.
         Supplier<Compiled> planning =
                 () -> cached(key, shape.zone(), state).orElseGet(() -> planAndKeep(key, shape, state));

@@ -1,6 +1,5 @@
 package io.cutline.core.expr.value;
 
-import io.cutline.core.wire.WireLevel;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.function.Supplier;
@@ -17,18 +16,13 @@ public enum ZoneEdition {
 
     private static final ScopedValue<ZoneEdition> CHOSEN = ScopedValue.newInstance();
 
-    /** For queries, and for the entries that are logged now. */
-    public static ZoneEdition inForce() {
-        return WireLevel.allows(8) ? SHIPPED : JDK;
-    }
-
-    /** That of the {@link #call} under way, or else the one in force. */
+    /** That of the {@link #call} under way, or else the shipped one. */
     public static ZoneEdition current() {
-        return CHOSEN.orElse(inForce());
+        return CHOSEN.orElse(SHIPPED);
     }
 
     public <T> T call(Supplier<T> work) {
-        // The one in force never goes back, so the usual case need bind nothing.
+        // The usual case need bind nothing.
         return this == SHIPPED && current() == SHIPPED
                 ? work.get()
                 : ScopedValue.where(CHOSEN, this).call(work::get);

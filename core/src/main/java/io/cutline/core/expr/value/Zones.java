@@ -19,7 +19,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Finds a time zone by any of the names that PostgreSQL takes. The rules of the regions are those of the {@link ZoneEdition} in force. */
+/** Finds a time zone by any of the names that PostgreSQL takes. The rules of the regions are those that {@link ZoneEdition#SHIPPED come with the build}. */
 public final class Zones {
     private static final int MAX_NAME_LENGTH = 255;
     private static final Pattern HOURS = Pattern.compile(" *+[-+]?(?:\\d++\\.?+\\d*+|\\.\\d++)");
@@ -133,25 +133,18 @@ public final class Zones {
                 : Optional.ofNullable(USED_REGIONS.computeIfAbsent(id, Zones::region));
     }
 
-    /** Null for one that only a newer JDK has. A session may keep its zone while the edition changes. */
+    /** Null for one that only a newer JDK has. */
     private static Zone region(String id) {
-        ZoneId named = ZoneId.of(id, ALIASES);
         ZoneRules rules;
         try {
-            rules = ZoneEdition.SHIPPED.of(named).getRules();
+            rules = ZoneEdition.SHIPPED.of(ZoneId.of(id, ALIASES)).getRules();
         } catch (DateTimeException _) {
             return null;
         }
         if (rules.isFixedOffset()) {
             return new Zone(id, rules.getOffset(Instant.EPOCH).getTotalSeconds());
         }
-        RegionOffsets shipped = new RegionOffsets(rules);
-        if (ZoneEdition.inForce() == ZoneEdition.SHIPPED) {
-            return new Zone(id, shipped);
-        }
-        RegionOffsets earlier = new RegionOffsets(named.getRules());
-        return new Zone(
-                id, second -> (ZoneEdition.inForce() == ZoneEdition.JDK ? earlier : shipped).applyAsLong(second));
+        return new Zone(id, new RegionOffsets(rules));
     }
 
     /** A region's clocks are always within a day of UTC. Those of a zone that is given by its offset may be almost a week from it. */

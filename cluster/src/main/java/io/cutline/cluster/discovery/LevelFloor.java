@@ -1,0 +1,63 @@
+package io.cutline.cluster.discovery;
+
+import io.cutline.core.wire.WireLevel;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Keeps a node out of its cluster while that is below {@link WireLevel#LEAST_SHARED}. Meanwhile the node opens and stores nothing, so the
+ * earlier build can have the folder back. A peer at that level ends the wait. So does a full stop: a node that finds no earlier build
+ * running puts the level in force by itself. Only {@link #doubt} is for any thread. See journal/one-path-for-peers.md.
+ */
+final class LevelFloor {
+    /** How long a silent seed, or an earlier build that has fallen silent, is taken to be running. */
+    static final Duration SILENCE = Duration.ofSeconds(10);
+
+    private final WireLevel level;
+    private long quietSinceNanos;
+    private volatile Optional<String> earlier = Optional.empty();
+
+    LevelFloor(WireLevel level, long nowNanos) {
+        this.level = level;
+        quietSinceNanos = nowNanos;
+    }
+
+    /**
+     * Takes in the levels that a round showed. Gives whether the node may act on the rest of it.
+     *
+     * @param peers those of this node's cluster, or of the one that it should join
+     * @param hasSeedOfOtherVersion whether a seed refuses this build's protocol, as those of formats 4 and 5 do
+     */
+    boolean admits(DiscoveryRound round, List<Hello> peers, boolean hasSeedOfOtherVersion, long nowNanos) {
+        peers.forEach(peer -> level.raiseTo(peer.level()));
+        if (isReached() || round.cluster().isEmpty()) {
+            return true;
+        }
+        Optional<String> running = peers.stream()
+                .filter(peer -> peer.newestLevel() <= WireLevel.LEAST_SHARED)
+                .map(peer -> "node " + peer.name())
+                .findFirst()
+                .or(() -> Optional.of("a seed").filter(_ -> hasSeedOfOtherVersion));
+        if (running.isPresent()) {
+            earlier = running;
+            quietSinceNanos = nowNanos;
+        }
+        boolean hasStoppedInFull =
+                (earlier.isEmpty() && round.everySeedAnswered()) || nowNanos - quietSinceNanos > SILENCE.toNanos();
+        // An empty folder has no cluster to speak for.
+        if (hasStoppedInFull && round.self().roster().isPresent()) {
+            level.raiseTo(WireLevel.LEAST_SHARED);
+        }
+        return isReached();
+    }
+
+    private boolean isReached() {
+        return level.inForce() >= WireLevel.LEAST_SHARED;
+    }
+
+    /** What the operator must do, if an earlier build keeps this node out. */
+    Optional<String> doubt() {
+        return earlier.filter(_ -> !isReached()).map(WireLevel::describeEarlierPeer);
+    }
+}
