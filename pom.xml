@@ -365,7 +365,8 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.6.1</version>
           <configuration>
-            <argLine>-Xmx3g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+            <!-- Several nodes share a JVM in tests, so it needs more carriers than their tasks can fill, as CpuScheduler gives a real node. -->
+            <argLine>-Xmx3g -Djdk.virtualThreadScheduler.parallelism=16 --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
             <environmentVariables>
               <CUTLINE_NO_TRAINING>1</CUTLINE_NO_TRAINING>
