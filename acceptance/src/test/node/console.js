@@ -1,5 +1,6 @@
 // Uses the console as a person would, for ConsoleTest, which has made the data and acts on the lines "kill" and "restart".
 import assert from 'node:assert/strict';
+import { EventEmitter, once } from 'node:events';
 import { readFileSync } from 'node:fs';
 import { chromium } from 'playwright-core';
 
@@ -7,6 +8,7 @@ const [executablePath, address, victim] = process.argv.slice(2);
 const HOSTILE = '<img src=x onerror="alert(1)">';
 const ENDLESS = 'SELECT sum(a.n % (b.n + c.n + d.n + 1)) FROM parts a, parts b, parts c, parts d';
 
+const MONTH_END = '#cuts button:text-is("month_end")';
 const LAPTOP = { width: 1280, height: 720 };
 
 const browser = await chromium.launch({ executablePath, args: ['--disable-gpu'] });
@@ -22,13 +24,31 @@ const texts = selector => page.locator(selector).allTextContents();
 const untilCount = (selector, count) =>
   page.waitForFunction(wanted => document.querySelectorAll(wanted.selector).length === wanted.count, { selector, count });
 
-async function run(sql, button = '#run') {
+async function type(sql) {
   await page.click('.CodeMirror');
   await page.keyboard.press('ControlOrMeta+A');
   await page.keyboard.insertText(sql);
   await page.waitForFunction(wanted => document.querySelector('.CodeMirror').CodeMirror.getValue() === wanted, sql);
   await page.keyboard.press('Escape');
+}
+
+async function run(sql, button = '#run') {
+  await type(sql);
   await page.click(button);
+}
+
+/** Holds back the requests that pass a test. `arrived` says when one has come, and `release` lets them go to the node. */
+async function holdBack(pattern, test) {
+  const events = new EventEmitter();
+  const [arrived, released] = [once(events, 'arrived'), once(events, 'released')];
+  await page.route(pattern, async route => {
+    if (test(route.request())) {
+      events.emit('arrived');
+      await released;
+    }
+    await route.continue();
+  });
+  return { arrived, release: () => events.emit('released') };
 }
 
 const editorText = () => page.evaluate(() => document.querySelector('.CodeMirror').CodeMirror.getValue());
@@ -90,12 +110,84 @@ async function namesACut() {
   await page.click('#pin');
   await run(COUNT);
   await see('td', '203');
-  await page.click('#cuts button:text-is("month_end")');
+  await page.click(MONTH_END);
+  await page.click('#run');
   await see('#summary', 'at cut month_end');
   await see('td', '202');
   await page.click('#pin');
-  await page.request.delete(`http://${address}/_cuts/month_end`);
   await page.request.delete(extra);
+}
+
+async function pinningRunsNothing() {
+  await run('CREATE VIEW kept AS SELECT maker FROM makers');
+  await see('#summary', /^0 rows/);
+  await run('SELECT count(*) + 300 FROM kept');
+  await see('td', /^30\d$/);
+  await type('DROP VIEW kept');
+  await page.click(MONTH_END);
+  assert.deepEqual(await texts('#summary, td'), ['Run a query to read cut month_end.']);
+  await page.click('#pin');
+  await run('SELECT count(*) + 400 FROM kept');
+  await see('td', /^40\d$/);
+  await run('DROP VIEW kept');
+  await see('#summary', /^0 rows/);
+}
+
+async function showsNoAnswerOfAnotherCutThanThePinnedOne() {
+  const slow = await holdBack('**/_sql', request => request.postData().includes('500'));
+  await run('SELECT count(*) + 500 FROM makers');
+  await slow.arrived;
+  await page.click(MONTH_END);
+  slow.release();
+  await page.locator('#stop:disabled').waitFor();
+  assert.deepEqual(await texts('#summary, td'), ['Run a query to read cut month_end.']);
+  await page.click('#pin');
+  await page.unrouteAll({ behavior: 'wait' });
+}
+
+async function keepsAndShowsSettings() {
+  const NOON = "SELECT timestamptz '2024-06-01 12:00Z'";
+  await run("SET TIME ZONE 'Mars/Olympus'");
+  await see('#error', 'Mars/Olympus');
+  await run("SET TIME ZONE 'Asia/Tokyo'");
+  await see('#settings', 'time_zone = Asia/Tokyo');
+  await run(NOON);
+  await see('td', '2024-06-01T21:00:00+09:00');
+  await page.click('#settings button');
+  await untilCount('td, #settings button', 0);
+  await run(NOON);
+  await see('td', '2024-06-01T12:00:00Z');
+  await run("SET cutline.cut = 'year_end'");
+  await see('#error', 'year_end');
+  await run("SET cutline.cut = 'month_end'");
+  await see('#pin', 'Unpin cut month_end');
+  await run('SELECT count(*) FROM makers');
+  await see('#summary', 'at cut month_end');
+  await run('RESET cutline.cut');
+  await page.locator('#pin').waitFor({ state: 'hidden' });
+  await run('BEGIN');
+  await see('#error', '0A000');
+}
+
+async function namingIsNotCalledOffOnceItIsSent() {
+  await run('SELECT count(*) + 600 FROM makers');
+  await see('td', /^60\d$/);
+  const saving = await holdBack('**/_cuts/late', () => true);
+  await page.click('#name');
+  await page.fill('#naming-name', 'late');
+  await page.click('#naming-save');
+  await saving.arrived;
+  assert.ok(await page.isDisabled('#naming-cancel'));
+  await page.keyboard.press('Escape');
+  await page.keyboard.press('Escape');
+  await see('#naming[open]');
+  saving.release();
+  await see('#pin', 'Unpin cut late');
+  await see('td', /^60\d$/);
+  await page.click('#pin');
+  await page.unrouteAll({ behavior: 'wait' });
+  await page.request.delete(`http://${address}/_cuts/late`);
+  await page.request.delete(`http://${address}/_cuts/month_end`);
 }
 
 async function keepsAHistory() {
@@ -190,6 +282,22 @@ async function chartsAndNeverReadsDataAsMarkup() {
   assert.equal(await page.locator('main img').count(), 0);
 }
 
+async function chartsEveryRowOrSaysWhichItDoesNot() {
+  await run(`SELECT * FROM (VALUES (date '2024-01-01', 1), (NULL, 20), (date '2024-02-01', NULL), (date '2024-03-01', 4)) AS t(month, n)`);
+  await see('figcaption', 'by month');
+  assert.deepEqual(await texts('.omitted'), ['Not drawn: row 2, with no month to draw; row 3, with no n to draw.']);
+  await run('SELECT 2024 + i / 12 AS year, i % 12 + 1 AS month, i + 100 AS n FROM generate_series(0, 23) AS i ORDER BY i');
+  await see('figcaption', 'by year');
+  assert.deepEqual(await texts('.omitted'), ['']);
+  const { width } = await page.locator('.u-over').boundingBox();
+  await page.locator('.u-over').hover({ position: { x: width * 23.5 / 24, y: 50 } });
+  await see('.u-value', '2025, 12');
+  assert.deepEqual(await texts('.u-value'), ['2025, 12', '123']);
+  await run("SELECT * FROM (VALUES ('a', 1), ('b', 2), ('a', 3)) AS t(label, n)");
+  await see('figcaption', 'by label');
+  assert.deepEqual(await texts('.omitted'), ['Not drawn: rows 1, 3, sharing a point (add a GROUP BY).']);
+}
+
 async function drawsThePlan() {
   await run("SELECT count(*) FROM parts p JOIN makers m USING (maker) WHERE m.country = 'DE'", '#explain');
   await see('.plan');
@@ -227,6 +335,12 @@ async function showsAFailover() {
   await untilCount('#map :is(.unassigned, .initializing)', 0);
 }
 
+async function takesNoFailureForAnEmptyList() {
+  await page.route('**/_cat/shards?*', route => route.fulfill({ status: 503, json: { error: { reason: 'no leader' } } }));
+  await see('#totals', '3 nodes. The shards cannot be listed: no leader');
+  await page.unroute('**/_cat/shards?*');
+}
+
 /** The two listings are made up, since no test can start so many nodes. */
 async function fitsAThousandNodes() {
   const nodes = Array.from({ length: 1000 }, (_, i) => ({ name: `node${i}`, state: i === 617 ? 'down' : 'up' }));
@@ -244,7 +358,9 @@ async function fitsAThousandNodes() {
 
 try {
   for (const step of [opensWithAStrictPolicy, opensWithTheSchemaAndAnExample, keepsAHistory, keepsNoPasswordAndNothingForTheNextUser,
-    completes, marksErrorsInPlace, keepsValuesExact, pinsACut, namesACut, chartsAndNeverReadsDataAsMarkup, drawsThePlan, cancels, showsAFailover, fitsAThousandNodes]) {
+    completes, marksErrorsInPlace, keepsValuesExact, pinsACut, namesACut, pinningRunsNothing, showsNoAnswerOfAnotherCutThanThePinnedOne,
+    keepsAndShowsSettings, namingIsNotCalledOffOnceItIsSent, chartsAndNeverReadsDataAsMarkup, chartsEveryRowOrSaysWhichItDoesNot,
+    drawsThePlan, cancels, showsAFailover, takesNoFailureForAnEmptyList, fitsAThousandNodes]) {
     console.log(step.name);
     await step();
     assert.deepEqual(faults, []);

@@ -6,11 +6,11 @@ const STRING_NUMBER_OR_BRACKET = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[\d.eE+-]*|[[\]{}
 /** Inside the answer, its rows, and one row. */
 const DEPTH_OF_A_VALUE = 3;
 
-/** A failure that the node explained. `position` counts code points from 1. */
+/** A failure that the node explained. `position` counts code points from 1. For a SET, `use` has the fields of a request that do the same. */
 class Refusal extends Error {
-  constructor({ reason, sqlstate, position, hint }) {
+  constructor({ reason, sqlstate, position, hint, use }) {
     super(reason);
-    Object.assign(this, { sqlstate, position, hint });
+    Object.assign(this, { sqlstate, position, hint, use });
   }
 }
 
@@ -32,7 +32,10 @@ export const send = async (method, path, body) => (await call(path, withJson(met
 /** Every number in the answer is a string of its digits, since a JavaScript number would round a bigint or a numeric. */
 export async function query(request, signal) {
   const response = await call('/_sql', { ...withJson('POST', request), signal });
-  return JSON.parse(withValuesQuoted(await readBounded(response)));
+  const answer = JSON.parse(withValuesQuoted(await readBounded(response)));
+  // One that fails after its first rows has had status 200.
+  if (answer.error) throw new Refusal(answer.error);
+  return answer;
 }
 
 /** An array or a JSON value becomes a string too, of its text as it was sent. */

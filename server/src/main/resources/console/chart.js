@@ -1,9 +1,10 @@
 // An answer drawn by uPlot. The first column runs along the bottom: lines if it is a time or a number, and otherwise bars.
-// The other columns that are no numbers name a group, and each group is a series.
+// The other columns that are no numbers name a group, and each group is a series. Rows that are not drawn are named.
 import { counted, html } from './dom.js';
 import { isNumeric } from './table.js';
 
 const MOST_LABELS = 50;
+const MOST_ROWS_NAMED = 5;
 const LONGEST_LABEL = 18;
 const COLOURS = ['#3b7ddd', '#e8830c', '#2e9e5b', '#d9453f', '#9a5fd0', '#17a2b8', '#d55fa5', '#8c8c1e', '#96604a', '#7a8699'];
 const EVERY_NUMBER = 'all';
@@ -25,60 +26,81 @@ export function chart({ columns, rows }) {
   value.selectedIndex = numbers.length - 1;
   const group = html('select', { 'aria-label': 'The columns that name a series' },
     option({ name: texts.map(column => column.name).join(', ') || 'nothing', i: '' }), others.length > 1 ? others.map(option) : []);
+  const along = html('span', {});
   const remarks = html('span', { class: 'remarks' });
+  const omitted = html('p', { class: 'omitted' });
   const picture = html('div', { class: 'picture' });
   const redraw = () => {
     const groups = group.value === '' ? texts : others.filter(column => column.i === Number(group.value));
     const values = numbers.filter(column => (value.value === EVERY_NUMBER ? !groups.includes(column) : column.i === Number(value.value)));
-    const axis = bottomAxis(columns[0], rows);
-    const { series, notes } = toSeries(rows, axis, groups, values);
-    remarks.textContent = [axis.note, ...notes].filter(Boolean).join(' ');
+    const spare = others.filter(column => !groups.includes(column) && column.i < values[0]?.i);
+    const axis = bottomAxis(columnsAlong({ ...columns[0], i: 0 }, spare, groups, rows), rows);
+    const { series, omissions } = toSeries(rows, axis, groups, values);
+    along.textContent = ` by ${axis.name}, a series for each `;
+    remarks.textContent = axis.isTime ? 'Times are in UTC.' : '';
+    omitted.textContent = omissions.length > 0 ? `Not drawn: ${omissions.join('; ')}.` : '';
     draw(picture, axis, series);
   };
   value.onchange = group.onchange = redraw;
   redraw();
-  return html('figure', {}, html('figcaption', {}, value, ` by ${columns[0].name}, a series for each `, group, remarks), picture);
+  return html('figure', {}, html('figcaption', {}, value, along, group, remarks), omitted, picture);
 }
 
-/** `place` gives a row's position along the axis, or NaN. */
-function bottomAxis(column, rows) {
-  const isTime = /^(date|timestamp)/.test(column.type);
-  if (isTime || isNumeric(column)) {
+/** The first column, and as many of the spare ones as give each row a point of its own, such as the month after a year. */
+function columnsAlong(first, spare, groups, rows) {
+  const tellRowsApart = chosen => new Set(rows.map(row => JSON.stringify([...chosen, ...groups].map(({ i }) => row[i])))).size === rows.length;
+  return [first, ...spare].map((_, last, all) => all.slice(0, last + 1)).find(tellRowsApart) ?? [first];
+}
+
+/** `place` gives a row's position along the axis, which is among `xs` if the row can be drawn. If not, `whyNot` is the reason. */
+function bottomAxis(columns, rows) {
+  const name = columns.map(column => column.name).join(', ');
+  const [{ type }] = columns;
+  const isTime = /^(date|timestamp)/.test(type);
+  if (columns.length === 1 && (isTime || isNumeric(columns[0]))) {
     // Without an offset, a browser would read it in its own zone.
-    const offset = column.type === 'timestamp without time zone' ? 'Z' : '';
+    const offset = type === 'timestamp without time zone' ? 'Z' : '';
     const place = row => (isTime ? Date.parse(row[0] + offset) / 1000 : parseFloat(row[0]));
     const xs = [...new Set(rows.map(place))].filter(Number.isFinite).sort((a, b) => a - b);
-    return { name: column.name, isTime, xs, place, note: isTime && 'Times are in UTC.' };
+    return { name, isTime, xs, place, whyNot: `with no ${name} to draw` };
   }
-  const all = [...new Set(rows.map(row => label(row[0])))];
-  const labels = all.slice(0, MOST_LABELS);
-  const note = all.length > labels.length && `The first ${MOST_LABELS} of ${counted(all.length, 'label')}.`;
-  return { name: column.name, labels, xs: labels.map((_, i) => i), place: row => labels.indexOf(label(row[0])), note };
+  const labelOf = row => columns.map(({ i }) => label(row[i])).join(', ');
+  const labels = [...new Set(rows.map(labelOf))].slice(0, MOST_LABELS);
+  return { name, labels, xs: labels.map((_, i) => i), place: row => labels.indexOf(labelOf(row)), whyNot: `beyond the first ${MOST_LABELS} labels` };
 }
 
-/** The largest series, each with a value or null for every position, and what was left out. */
+/** The largest series, each with a value or null for every position, and words for every row that is not drawn. */
 function toSeries(rows, axis, groups, values) {
   const positions = new Map(axis.xs.map((x, i) => [x, i]));
-  const byName = new Map();
-  let repeats = 0;
-  for (const row of rows.filter(row => positions.has(axis.place(row)))) {
-    for (const column of values) {
-      const parts = groups.map(({ i }) => label(row[i]));
-      const name = (values.length > 1 || groups.length === 0 ? [...parts, column.name] : parts).join(', ');
-      if (!byName.has(name)) byName.set(name, { name, points: new Map(), size: 0 });
-      const [series, at, y] = [byName.get(name), positions.get(axis.place(row)), parseFloat(row[column.i])];
-      if (series.points.has(at)) repeats++;
-      else if (Number.isFinite(y)) series.size += Math.abs(series.points.set(at, y).get(at));
-    }
-  }
-  const largest = [...byName.values()].sort((a, b) => b.size - a.size).slice(0, COLOURS.length);
-  return {
-    series: largest.map(({ name, points }) => ({ name, ys: axis.xs.map((_, i) => points.get(i) ?? null) })),
-    notes: [
-      byName.size > largest.length && `The ${largest.length} largest of ${byName.size.toLocaleString('en')} series.`,
-      repeats > 0 && `Left out: ${counted(repeats, 'value')} at a point that already had one. Add a GROUP BY.`,
-    ],
+  const points = rows.flatMap((row, i) => values.map(column => {
+    const parts = groups.map(group => label(row[group.i]));
+    const name = (values.length > 1 || groups.length === 0 ? [...parts, column.name] : parts).join(', ');
+    return { number: i + 1, name, column, at: positions.get(axis.place(row)), y: parseFloat(row[column.i]) };
+  }));
+  const size = ofSeries => ofSeries.reduce((sum, { y }) => sum + (Number.isFinite(y) ? Math.abs(y) : 0), 0);
+  const largest = new Map([...Map.groupBy(points.filter(({ at }) => at !== undefined), ({ name }) => name)]
+    .map(([name, ofSeries]) => ({ name, ofSeries, size: size(ofSeries) }))
+    .sort((a, b) => b.size - a.size)
+    .slice(0, COLOURS.length)
+    .map(({ name, ofSeries }) => [name, Map.groupBy(ofSeries, ({ at }) => at)]));
+  const whyNot = ({ name, column, at, y }) => {
+    if (at === undefined) return axis.whyNot;
+    if (!largest.has(name)) return `outside the ${COLOURS.length} largest series`;
+    // Any one of them would pass for the whole.
+    if (largest.get(name).get(at).length > 1) return 'sharing a point (add a GROUP BY)';
+    return Number.isFinite(y) ? null : `with no ${column.name} to draw`;
   };
+  const drawn = point => (point && whyNot(point) === null ? point.y : null);
+  return {
+    series: [...largest].map(([name, byPosition]) => ({ name, ys: axis.xs.map((_, i) => drawn(byPosition.get(i)?.[0])) })),
+    omissions: [...Map.groupBy(points, whyNot)].filter(([why]) => why !== null).map(([why, left]) => `${rowsNamed(left)}, ${why}`),
+  };
+}
+
+function rowsNamed(points) {
+  const numbers = [...new Set(points.map(({ number }) => number))];
+  const more = numbers.length > MOST_ROWS_NAMED ? ` and ${counted(numbers.length - MOST_ROWS_NAMED, 'other')}` : '';
+  return `${numbers.length > 1 ? 'rows' : 'row'} ${numbers.slice(0, MOST_ROWS_NAMED).join(', ')}${more}`;
 }
 
 function draw(picture, axis, series) {

@@ -11,6 +11,7 @@ import { Pin } from './pin.js';
 import { plan } from './plan.js';
 import { showQueries } from './queries.js';
 import { Schema } from './schema.js';
+import { Settings } from './settings.js';
 import { downloadCsv, table } from './table.js';
 import { tokens } from './words.js';
 
@@ -20,10 +21,12 @@ const schema = new Schema(name => editor.insert(name));
 const editor = new Editor(schema.columns, () => run(false));
 const history = new History(sql => (editor.text = sql));
 const map = new ClusterMap();
-const pin = new Pin();
-const namedCuts = new NamedCuts(pin, () => run(false));
+const pin = new Pin(dropAnswerOfAnotherCut);
+const namedCuts = new NamedCuts(pin);
+const settings = new Settings(dropAnswerOfOtherSettings);
 let running = new AbortController();
-let answer;
+/** The one on the screen, or null. */
+let answer = null;
 let view = table;
 
 async function run(explain) {
@@ -35,12 +38,12 @@ async function run(explain) {
   const { signal } = begin();
   history.add(text);
   const started = performance.now();
+  const { fields } = settings;
   try {
-    answer = await query({ query: prefix + text, cut: pin.id, explain_cut: true }, signal);
-    pin.offer(answer.cut);
-    byId('summary').textContent = summary(performance.now() - started, showsPlan);
-    if (showsPlan) byId('result').replaceChildren(plan(answer.rows.flat()));
-    else showAs(view);
+    answer = await query({ ...fields, query: prefix + text, cut: pin.id, explain_cut: true }, signal)
+      .catch(failure => keepSetting(failure, signal));
+    if (answer) showAnswer(performance.now() - started, showsPlan);
+    if (JSON.stringify(fields) !== JSON.stringify(settings.fields)) dropAnswerOfOtherSettings();
   } catch (failure) {
     if (signal.aborted) return;
     showError(failure);
@@ -49,15 +52,49 @@ async function run(explain) {
   byId('stop').disabled = true;
 }
 
+/** Keeps the setting of a SET or a RESET, and gives no answer. Any other failure is thrown again. */
+async function keepSetting(failure, signal) {
+  if (!failure.use) throw failure;
+  const { cut, ...fields } = failure.use;
+  if (cut !== undefined) await namedCuts.choose(cut);
+  settings.keep(fields);
+  signal.throwIfAborted();
+  byId('summary').textContent = 'Kept for later queries on this page. The header shows what is set.';
+  return null;
+}
+
+function showAnswer(elapsedMs, showsPlan) {
+  pin.offer(answer.cut);
+  byId('summary').textContent = summary(elapsedMs, showsPlan);
+  if (showsPlan) byId('result').replaceChildren(plan(answer.rows.flat()));
+  else showAs(view);
+  dropAnswerOfAnotherCut();
+}
+
+/** The header must name what the rows were read at. Nothing is run again, since the editor may hold a change by now. */
+function dropAnswerOfAnotherCut() {
+  if (!pin.admits(answer?.cut)) clearAnswer(`Run a query to read cut ${pin.id}.`);
+}
+
+function dropAnswerOfOtherSettings() {
+  if (answer) clearAnswer('Run the query again for the new settings.');
+}
+
+function clearAnswer(words) {
+  answer = null;
+  pin.offer(null);
+  byId('result').replaceChildren();
+  byId('views').hidden = true;
+  byId('summary').textContent = words;
+}
+
 /** Stops the query before, and clears its answer so that it cannot be taken for the new one's. */
 function begin() {
   running.abort();
   running = new AbortController();
-  byId('result').replaceChildren();
-  pin.offer(null);
-  byId('error').hidden = byId('views').hidden = true;
+  clearAnswer('Running…');
+  byId('error').hidden = true;
   byId('stop').disabled = false;
-  byId('summary').textContent = 'Running…';
   return running;
 }
 
@@ -65,7 +102,7 @@ function begin() {
 function stop() {
   running.abort();
   byId('stop').disabled = true;
-  byId('summary').textContent = 'Stopped.';
+  byId('summary').textContent = 'Stopped. A change, such as DROP VIEW, may have been made all the same.';
 }
 
 function summary(elapsedMs, showsPlan) {
@@ -104,8 +141,9 @@ async function watchNode() {
 
 /** Both calls make the node ask every other, so a larger cluster is looked at less often. */
 async function watchCluster() {
-  const [nodes, copies] = await Promise.all([get('/_cat/nodes?format=json'), get('/_cat/shards?format=json').catch(() => [])]);
-  map.show(nodes, copies);
+  const [nodes, copies] = await Promise.all([get('/_cat/nodes?format=json'), get('/_cat/shards?format=json').catch(failure => failure)]);
+  if (copies instanceof Error) map.show(nodes, [], copies);
+  else map.show(nodes, copies);
   byId('map').classList.remove('stale');
   return Math.max(2000, 100 * nodes.length);
 }

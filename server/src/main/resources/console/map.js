@@ -18,14 +18,14 @@ export class ClusterMap {
   #lastHeld = new Map();
   #chosen;
 
-  /** Takes the rows of `_cat/nodes` and `_cat/shards`. */
-  show(nodes, copies) {
+  /** Takes the rows of `_cat/nodes` and `_cat/shards`, and the failure of the latter if it gave none. */
+  show(nodes, copies, failure) {
     this.#noteNodes(nodes);
     this.#noteLeaders(copies.filter(copy => copy.prirep === 'p'));
     const held = this.#byNode(nodes, copies);
     const places = held.has(NO_NODE) ? [...nodes, { name: NO_NODE, state: '' }] : nodes;
     const card = node => this.#card(node, held.get(node.name) ?? []);
-    byId('totals').replaceChildren(...totals(nodes, copies));
+    byId('totals').replaceChildren(...totals(nodes, copies, failure));
     if (nodes.length <= MOST_CARDS && copies.length <= MOST_SQUARES) {
       byId('map').replaceChildren(...places.map(card));
       return;
@@ -98,12 +98,13 @@ export class ClusterMap {
 
 const named = names => (names.length > 3 ? `${names.slice(0, 2).join(', ')} and ${names.length - 2} more` : names.join(', '));
 
-function totals(nodes, copies) {
+function totals(nodes, copies, failure) {
   const down = nodes.filter(node => node.state === 'down').map(node => node.name);
   const shards = new Set(copies.map(shardOf)).size;
   const leaderless = shards - new Set(copies.filter(copy => copy.prirep === 'p').map(shardOf)).size;
   const troubles = [down.length > 0 && `Down: ${named(down)}.`, leaderless > 0 && `${counted(leaderless, 'shard')} without a leader.`];
-  return [`${counted(nodes.length, 'node')}, ${counted(shards, 'shard')}. `, html('b', {}, troubles.filter(Boolean).join(' '))];
+  const counts = `${counted(nodes.length, 'node')}${failure ? '' : `, ${counted(shards, 'shard')}`}. `;
+  return [counts, html('b', {}, [failure && `The shards cannot be listed: ${failure.message}.`, ...troubles].filter(Boolean).join(' '))];
 }
 
 function log(event) {

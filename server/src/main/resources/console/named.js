@@ -6,13 +6,11 @@ const BYTES = new Intl.NumberFormat('en', { maximumSignificantDigits: 3 });
 
 export class NamedCuts {
   #pin;
-  #onRead;
   #shown = '';
+  #isSaving = false;
 
-  /** `onRead` is called when queries have been set to read another cut. */
-  constructor(pin, onRead) {
+  constructor(pin) {
     this.#pin = pin;
-    this.#onRead = onRead;
     byId('name').onclick = () => this.#ask();
     byId('naming').querySelector('form').onsubmit = event => {
       event.preventDefault();
@@ -28,13 +26,19 @@ export class NamedCuts {
     byId('cuts').replaceChildren(...cuts.map(cut => this.#item(cut)));
   }
 
+  /** Does what `SET cutline.cut` would. It takes a name, an id, or nothing for the newest cut. */
+  async choose(nameOrId) {
+    if (!nameOrId) return this.#pin.release();
+    if (/^\d+$/.test(nameOrId)) return this.#pin.hold({ id: nameOrId });
+    const cut = (await get('/_cuts')).cuts.find(({ name }) => name === nameOrId);
+    if (!cut) throw new Error(`No cut has the name ${nameOrId}.`);
+    return this.#pin.hold(cut);
+  }
+
   #item(cut) {
     const read = html('button', { title: 'Make every query here read this cut' }, cut.name);
     read.disabled = cut.state === 'making' || cut.state === 'deleting';
-    read.onclick = () => {
-      this.#pin.hold(cut);
-      this.#onRead();
-    };
+    read.onclick = () => this.#pin.hold(cut);
     const remove = html('button', { 'aria-label': `Delete ${cut.name}` }, 'Delete');
     remove.onclick = async () => {
       if (!confirm(`Delete the cut ${cut.name}, for everybody? It cannot be made again.`)) return;
@@ -52,22 +56,31 @@ export class NamedCuts {
     const wasPinned = Boolean(this.#pin.id);
     byId('naming-indices').value = Object.keys(this.#pin.hold().seq_no).join(', ');
     byId('naming-error').textContent = '';
-    byId('naming').returnValue = '';
-    byId('naming').onclose = () => wasPinned || byId('naming').returnValue || this.#pin.release();
+    byId('naming').onclose = () => {
+      // A request that has been sent cannot be called off, and a browser lets no page ignore a second Esc.
+      if (this.#isSaving) byId('naming').showModal();
+      else if (!wasPinned && !this.#pin.isNamed && !byId('naming').open) this.#pin.release();
+    };
     byId('naming').showModal();
   }
 
   async #make() {
     const indices = byId('naming-indices').value.split(/[\s,]+/).filter(Boolean);
-    byId('naming-save').disabled = true;
+    this.#setSaving(true);
     try {
       this.#pin.hold(await send('PUT', pathOf(byId('naming-name').value.trim()), { indices, cut: this.#pin.id }));
-      byId('naming').close('named');
-      await this.refresh();
+      byId('naming').close();
     } catch (failure) {
       byId('naming-error').textContent = failure.message;
+      if (!byId('naming').open) byId('naming').showModal();
     }
-    byId('naming-save').disabled = false;
+    this.#setSaving(false);
+    await this.refresh().catch(() => {});
+  }
+
+  #setSaving(isSaving) {
+    this.#isSaving = byId('naming-save').disabled = byId('naming-cancel').disabled = isSaving;
+    byId('naming-save').textContent = isSaving ? 'Saving…' : 'Save';
   }
 }
 

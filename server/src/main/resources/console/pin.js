@@ -7,11 +7,14 @@ export class Pin {
   static RENEW_EVERY_MS = 10_000;
 
   #button = byId('pin');
+  #onChange;
   #offered = null;
   #pinned = null;
   #expired = false;
 
-  constructor() {
+  /** `onChange` is called when queries have been set to read another cut, or the newest. */
+  constructor(onChange) {
+    this.#onChange = onChange;
     this.#button.onclick = () => (this.#pinned ? this.release() : this.hold());
   }
 
@@ -21,6 +24,7 @@ export class Pin {
     this.#expired = false;
     this.#show();
     this.renew();
+    this.#onChange();
     return cut;
   }
 
@@ -33,15 +37,26 @@ export class Pin {
     return this.#pinned?.name ?? this.#pinned?.id;
   }
 
+  get isNamed() {
+    return Boolean(this.#pinned?.name);
+  }
+
+  /** Whether rows of that cut may be shown under this button. An answer that read no index has no cut. */
+  admits(cut) {
+    return !this.#pinned || !cut || cut.id === this.#pinned.id;
+  }
+
   /** Takes the cut of the answer on the screen, or null. */
   offer(cut) {
+    // A cut that was pinned by its id alone has named no index to renew it by.
+    if (this.#pinned && !this.#pinned.name && cut?.id === this.#pinned.id) this.#pinned.seq_no ??= cut.seq_no;
     this.#offered = cut;
     this.#show();
   }
 
   async renew() {
     const cut = this.#pinned;
-    if (!cut || cut.name || this.#expired) return;
+    if (!cut?.seq_no || cut.name || this.#expired) return;
     const index = Object.keys(cut.seq_no)[0].replaceAll('"', '""');
     await query({ query: `SELECT 1 FROM "${index}" LIMIT 0`, cut: cut.id }).catch(failure => {
       if (cut === this.#pinned) this.#expired = failure.sqlstate === '40001';
@@ -53,6 +68,7 @@ export class Pin {
     this.#button.hidden = !this.#pinned && !this.#offered;
     this.#button.ariaPressed = Boolean(this.#pinned);
     this.#button.textContent = this.#pinned ? `Unpin cut ${this.id}${this.#expired ? ', which has expired' : ''}` : `Pin cut ${this.#offered?.name ?? this.#offered?.id}`;
-    byId('name').hidden = this.#button.hidden || this.#expired || Boolean((this.#pinned ?? this.#offered).name);
+    const cut = this.#pinned ?? this.#offered;
+    byId('name').hidden = this.#button.hidden || this.#expired || Boolean(cut.name) || !cut.seq_no;
   }
 }

@@ -41,6 +41,7 @@ public final class ConsoleEndpoints {
             "plan.js",
             "queries.js",
             "schema.js",
+            "settings.js",
             "table.js",
             "words.js");
 
