@@ -51,7 +51,7 @@ An independent check found five files that still loaded wrongly in silence. No r
 
 Asking about every file of only text would be exact, and would refuse most clean ones.
 
-[A later round](bugs/130-load-doubles-drops-or-changes-rows.md) asks about most of what these still miss.
+[A later round](bugs/130-load-doubles-drops-or-changes-rows.md) asks about most of what these still miss, and now about every file of only text.
 
 ## The fine print at 10d010e9
 

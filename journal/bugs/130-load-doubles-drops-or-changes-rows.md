@@ -4,7 +4,7 @@
 
 | how it showed | cause | fix |
 | --- | --- | --- |
-| A stopped, grown, resaved or widened file counted twice | Only rows of the new file were looked for, byte for byte | `EarlierEdition` finds suspects by their columns, and compares samples of both files by value. It also runs with `--id` |
+| A stopped, grown, resaved or widened file counted twice | Only rows of the new file were looked for, byte for byte | [Any other row needs `--append`](#refusals-in-place-of-guesses) |
 | A gzip file lost its later members | The JDK takes a broken header for the end | Commons Compress reads it |
 | Rows of NULLs, and rows equal to the header, were lost | They were always passed over | They are asked about, unless the header cannot be a row |
 | A second header with a byte order mark was a row | The mark was part of its first cell | The mark begins a file |
@@ -25,25 +25,11 @@ Some files that loaded rightly are now asked about: a list of countries with Nam
 a sheet with empty rows, a quotient of twenty digits. The check for an edition waits for a cut.
 
 **A copy with a figure changed in every row** passed for new data. It is now known by its keys, and a daily file passes by its date. One without a date has the bytes of a correction, and needs `--append`: its rows could not be told from the earlier ones anyway.
-That costs one more query (`LoadTest.anEditionThatChangesAFigure…`). To demand `--append` whenever the index holds another file was not chosen, since it would stop every script that loads a table in parts.
-
-**Left.** Names are still evidence: a first row that says `Name`, serial days under `amount`, or the code `1.10` under `price`, is believed. A copy with a text or a date changed in most rows passes for new data.
-No program could tell these (`expectedToFail…` in `DataFileTest`), since each has the very bytes of a clean file that means something else:
-
-| bytes | the clean file | the other |
-| --- | --- | --- |
-| `amount`, `45297` | an amount | 6 January 2024 |
-| `price`, `1.10` | a price | a version |
-| `Name`, `Rank` | a header and one name | two words |
-| the same rows with other dates | the next day's figures | a correction |
-
-To ask about each would refuse every table of text, every price that ends in 0, and every daily file. Those load rightly at fd08bf64, and are far more common than their doubles, so users would lose. `--type`, `--columns`, `--date-format` and `--id` say what is meant.
-
-With `--id`, a user who may not query gets no check for an edition that was loaded without it.
+That cost one more query. To demand `--append` whenever the index holds another file was not chosen, since it would stop every script that loads a table in parts.
 
 ## Corrected tables that were still doubled
 
-A model's independent test found three (`repro/fixed/load_doubles_a_corrected_table.py`, and now `LoadTest.aLargeEditionIsKnownByKeys…`).
+A model's independent test found three (`repro/fixed/load_doubles_a_corrected_table.py`).
 
 | table | cause | fix |
 | --- | --- | --- |
@@ -57,3 +43,25 @@ A query whose answer broke off after status 200 was taken for one with no more r
 
 **Tried and withdrawn.** Commit 4d2cfd26 demanded `--append` whenever the index had rows from anywhere else. That needs no guess, refused every edition in the tests, and saved some 400 lines.
 But it stopped each script of fd08bf64 that loads a table in parts. Those would then always give `--append`, and have no check at all.
+
+## Refusals in place of guesses
+
+We had argued that no program could tell these, since each has the very bytes of a clean file. That is true, but a program can refuse.
+
+| bytes | one meaning | the other | now |
+| --- | --- | --- | --- |
+| the same rows with other dates | the next day's figures | a correction | `--append`, whenever the index has other rows |
+| `Name`, `Rank` | a header and one name | two words | `--header` or `--columns`, whenever the first line would fit as a row |
+| `amount`, `45297`; `price`, `1.10` | an amount; a price | a day; a version | No bug: the column has the number that the file has, as after PostgreSQL's `COPY` |
+
+**Editions.** `OtherRows` is back from 4d2cfd26, and looks only at ids. A stop with exit code 4 loses nothing, and doubled rows gave wrong sums in silence. The samples, the comparison of values and the guessing of keys are deleted (09c368c4 has them).
+To keep them as a second check behind `--append` was not chosen: four designs had each been broken, and its false alarms would need a second option to override the first. A load with `--id` that may not query now needs `--append` too, where it had gone unchecked.
+
+**Headers.** The line is read as a row of the types that the other lines give. If it fits, the user is asked, unless it names a field of the index or of `--type`. An empty cell, `NULL` and `NA` fit anything.
+Two lists of usual words and the comparison of spellings are deleted. They had also taken `Bo,2023` above `Al,2024` for a header.
+
+**Tests.** `LoadTest.anEditionThatChangesEveryRowIsRefused` and `DataFileTest.aFirstRowThatFitsEveryTypeIsAskedAboutWhateverItsWords`.
+
+**Cost.** A table of only text needs `--header` for its first load, and a script that loads in parts needs `--append`. One that always gives it has no check, so `--id` serves it better.
+
+**Left.** Two loads that begin at once may both find the index empty. In a file with no header, a first row with a word of its own among numbers, such as `unknown`, is taken for the header.

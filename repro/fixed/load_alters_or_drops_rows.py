@@ -32,6 +32,6 @@ with Cluster(1, "512m") as c:
     r = load("nulls", "n\n1\n\n3\n\n"); got = rows("SELECT count(*) FROM nulls")
     case("COPY's four rows of one column, two of them NULL, become fewer", r[0] == 0 and got != [[4]], f"{r} {got}")
 
-    r = load("clash", '{"id":1,"n":9007199254740993.0}\n{"id":1,"n":9007199254740992.0}\n', "--id", "id", ending="ndjson")
+    r = load("clash", '{"id":1,"n":9007199254740993.0}\n{"id":1,"n":9007199254740992.0}\n', "--id", "id", "--unmapped", "id", ending="ndjson")
     case("another row with the same id counts as there already", r[0] == 0, r)
 print("BUG: " + "; ".join(bugs) if bugs else "ok"); sys.exit(1 if bugs else 0)

@@ -1,4 +1,4 @@
-"""O49, docs/guides/loading.md: a file "that has the same keys and other figures" is refused. These are loaded on top of their first edition.
+"""O49, docs/guides/loading.md: an edited copy of a loaded file is refused. These have other figures, and are loaded on top of their first edition.
 
 With the argument `control` the tables have at most 1,000 rows, and the figure is called `rate`.
 """

@@ -25,7 +25,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
-import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
@@ -83,10 +82,13 @@ class LoadTest {
                 dir.resolve("things.ndjson"),
                 List.of(first, "{broken", "{\"k\": \"b\", \"odd\": \"x\"}", "{\"k\": \"a/b c\"}", "{}", "[]", first));
 
-        Program run = load("things", file, cluster.node(0).http(), "--id", "k");
+        assertThat(load("things", file, cluster.node(0).http(), "--id", "k", "--unmapped", "odd")
+                        .output())
+                .contains("nothing was loaded", "--unmapped 'tags'");
+        Program run = load("things", file, cluster.node(0).http(), "--id", "k", "--unmapped", "tags,odd");
 
         assertThat(run.output())
-                .contains("no columns: tags, odd", "line 2: not JSON", "line 4: another document", "line 5: no string")
+                .contains("line 2: not JSON", "line 4: another document", "line 5: no string")
                 .contains("line 6: not a JSON object", "2 rows loaded, 1 there already, 4 rejected");
         assertThat(rows("SELECT _id, * FROM things ORDER BY 1"))
                 .isEqualTo(Json.parse("[[\"a/b c\", \"a/b c\", 1], [\"b\", \"b\", null]]"));
@@ -192,7 +194,7 @@ class LoadTest {
         Path corrected = Files.writeString(dir.resolve("corrected.csv"), "k,n\na,1\nb,20\nc,3\nd,4\n");
         load("sheet", first, http).require();
         assertThat(load("sheet", corrected, http).output()).contains("an earlier edition", "nothing was loaded");
-        load("sheet", Files.writeString(dir.resolve("next.csv"), "k,n\na,1\ne,5\nf,6\n"), http)
+        load("sheet", Files.writeString(dir.resolve("next.csv"), "k,n\na,1\ne,5\nf,6\n"), http, "--append")
                 .require();
         assertThat(rows("SELECT count(*) FROM sheet")).hasToString("[[7]]");
         assertThat(load("sheet", corrected, http, "--append").require()).contains("4 rows loaded");
@@ -206,7 +208,7 @@ class LoadTest {
     }
 
     @Test
-    void anEditionIsKnownByItsValuesWhateverItsLength() throws IOException {
+    void anEditionIsRefusedWhateverItsLength() throws IOException {
         String http = cluster.node(0).http();
         String header = "k,zip,amount,day";
         String row = "%d,01067,10.50,2024-01-31";
@@ -216,24 +218,72 @@ class LoadTest {
                 table(header, row, 0, 20_000),
                 table(header, "%d,1067,10.5,1/31/2024 0:00", 40, 50),
                 table(header + ",currency", row + ",EUR", 0, 100))) {
-            assertThat(load("editions", edition, http).output()).contains("an earlier edition");
+            assertThat(load("editions", edition, http, "--unmapped=currency").output())
+                    .contains("an earlier edition");
         }
         assertThat(load("editions", table(header, row, 0, 100), http, "--id", "k", "--replace")
                         .output())
                 .contains("an earlier edition");
-        load("editions", table(header, row, 95, 195), http).require();
+        load("editions", table(header, row, 95, 195), http, "--append").require();
         assertThat(rows("SELECT count(*) FROM editions")).hasToString("[[200]]");
     }
 
     @Test
-    void aCopyWithOtherHeadersIsRefused() throws IOException {
+    void aFieldThatTheIndexLacksIsNotLeftOutUnasked() throws IOException {
         String http = cluster.node(0).http();
-        load("renamed", table("k,price,units", "%d,5,7", 0, 10), http).require();
-        assertThat(load("renamed", table("k,cost,quantity", "%d,5,7", 0, 10), http)
-                        .output())
-                .contains("--append");
-        load("renamed", table("k,cost,quantity", "%d,5,7", 10, 20), http).require();
-        assertThat(rows("SELECT count(*) FROM renamed")).hasToString("[[20]]");
+        load("renamed", table("k,price", "%d,5", 0, 10), http).require();
+        Path json = Files.writeString(dir.resolve("renamed.json"), "{\"k\": 20, \"cost\": 5}");
+        for (Path file : List.of(table("k,cost", "%d,5", 10, 20), json)) {
+            Program run = load("renamed", file, http, "--append");
+            assertThat(run.output()).contains("nothing was loaded", "--unmapped 'cost'");
+            assertThat(run.exitCode()).isEqualTo(4);
+        }
+        assertThat(load("renamed", json, http, "--append", "--shards=2").output())
+                .contains("--shards differs");
+        load("renamed", json, http, "--append", "--shards=6", "--unmapped=cost").require();
+        assertThat(rows("SELECT count(*), count(price) FROM renamed")).hasToString("[[11,10]]");
+    }
+
+    @Test
+    void theActionsOfABulkAreAppliedInTheirOrder() throws IOException {
+        Path file = Files.writeString(dir.resolve("bulk.json"), """
+                {"index": {"_index": "sample", "_type": "_doc", "_id": "a"}}
+                {"kg": 5}
+                {"create": {"_id": 7}}
+                {"kg": 6}
+                {"index": {}}
+                {"kg": 70}
+                {"update": {"_id": "a"}}
+                {"doc": {"kg": 8}}
+                {"update": {"_id": "b"}}
+                {"doc": {"kg": 800}, "doc_as_upsert": true}
+                {"delete": {"_id": "a"}}
+                {"delete": {"_id": "never"}}
+                {"index": {"_id": "c", "version": 5, "version_type": "external"}}
+                {"kg": 9000}
+                """);
+        HttpServer proxy = unreliableProxy();
+        try {
+            assertThat(load("crates", file, "127.0.0.1:" + proxy.getAddress().getPort())
+                            .require())
+                    .contains("8 actions applied, 0 there already, 0 rejected");
+        } finally {
+            proxy.stop(0);
+        }
+        String http = cluster.node(0).http();
+        assertThat(load("crates", file, http).require()).contains("5 actions applied, 3 there already");
+        assertThat(rows("SELECT count(*), sum(kg)::int FROM crates")).hasToString("[[4,9876]]");
+
+        Program next = load("crates", Files.writeString(file, """
+                {"create": {"_id": 7}}
+                {"kg": 1}
+                {"update": {"_id": "a"}}
+                {"doc": {"kg": 1}}
+                {"delete": {"_id": "c"}}
+                """), http);
+        assertThat(next.output()).contains("line 2: ", "line 4: ", "1 actions applied, 0 there already, 2 rejected");
+        assertThat(next.exitCode()).isEqualTo(1);
+        assertThat(rows("SELECT count(*), sum(kg)::int FROM crates")).hasToString("[[3,876]]");
     }
 
     @Test
@@ -249,40 +299,30 @@ class LoadTest {
     }
 
     @Test
-    void anEditionThatChangesAFigureInEveryRowIsRefusedAndTheNextDaysIsNot() throws IOException {
+    void anEditionThatChangesEveryRowIsRefused() throws IOException {
         String http = cluster.node(0).http();
-        load("repriced", table("k,price", "%d,1", 0, 10), http).require();
-        assertThat(load("repriced", table("k,price", "%d,2", 0, 10), http).output())
-                .contains("an earlier edition");
+        String header = "k,rate_per_hour,town,day";
+        Path first = table(header, "%d,1,Kiev,2024-01-30", 0, 10);
+        load("repriced", first, http).require();
+
+        for (String row : List.of("%d,2,Kiev,2024-01-30", "%d,1,Kyiv,2024-01-30", "%d,1,Kiev,2024-01-31")) {
+            Program run = load("repriced", table(header, row, 0, 10), http);
+            assertThat(run.output()).contains("an earlier edition", "--append");
+            assertThat(run.exitCode()).isEqualTo(4);
+        }
         assertThat(rows("SELECT count(*) FROM repriced")).hasToString("[[10]]");
 
-        load("daily_prices", table("k,price,day", "%d,1,2024-01-30", 0, 10), http)
+        load("repriced", table(header, "%d,2,Kyiv,2024-01-31", 0, 10), http, "--append")
                 .require();
-        load("daily_prices", table("k,price,day", "%d,2,2024-01-31", 0, 10), http)
-                .require();
+        assertThat(load("repriced", first, http).require()).contains("0 rows loaded, 10 there already");
     }
 
     @Test
-    void aLargeEditionIsKnownByKeysOfAnyKindAndItsNextPartIsNot() throws IOException {
-        Map<String, IntFunction<String>> tables = Map.of(
-                "store,product,region,amount", n -> "s%d,p%d,r%d".formatted(n % 28, n / 28 % 28, n / 784),
-                "zip,amount", "%06d"::formatted,
-                "name,rate_per_hour", "worker%d"::formatted);
+    void rowsThatBringTheirIdsComeInPartsUnasked() throws IOException {
         String http = cluster.node(0).http();
-        for (var each : tables.entrySet()) {
-            String header = each.getKey();
-            IntFunction<String> key = each.getValue();
-            String index = header.replace(',', '_');
-            load(index, table(header, n -> key.apply(n) + ",1", 0, 20_000), http)
-                    .require();
-            assertThat(load(index, table(header, n -> key.apply(n) + ",2", 0, 20_000), http)
-                            .output())
-                    .as(header)
-                    .contains("an earlier edition");
-            load(index, table(header, n -> key.apply(n) + ",1", 20_000, 21_000), http)
-                    .require();
-            assertThat(rows("SELECT count(*) FROM " + index)).hasToString("[[21000]]");
-        }
+        load("in_pieces", table("k,n", "%d,1", 0, 10), http, "--id=k").require();
+        load("in_pieces", table("k,n", "%d,1", 5, 15), http, "--id=k").require();
+        assertThat(rows("SELECT count(*) FROM in_pieces")).hasToString("[[15]]");
     }
 
     @Test
@@ -323,13 +363,9 @@ class LoadTest {
     }
 
     private Path table(String header, String row, int from, int to) throws IOException {
-        return table(header, row::formatted, from, to);
-    }
-
-    private Path table(String header, IntFunction<String> row, int from, int to) throws IOException {
         return Files.write(
                 Files.createTempFile(dir, "table", ".csv"),
-                Stream.concat(Stream.of(header), IntStream.range(from, to).mapToObj(row))
+                Stream.concat(Stream.of(header), IntStream.range(from, to).mapToObj(row::formatted))
                         .toList());
     }
 
@@ -367,21 +403,6 @@ class LoadTest {
         load("growing", file, cluster.node(0).http(), "--type", "code=keyword").require();
 
         assertThat(rows("SELECT * FROM growing ORDER BY n")).hasToString("[[19.99,\"7\"],[100.0,\"1E5\"]]");
-    }
-
-    @Test
-    void aGrownFileOfWideRowsIsRefusedAndAnotherIsNot() throws IOException {
-        String row = "{\"n\": %d, \"text\": \"" + "word ".repeat(7000) + "\"}\n";
-        String first = row.formatted(1) + row.formatted(2);
-        Path file = dir.resolve("contracts.json");
-        String http = cluster.node(0).http();
-        load("contracts", Files.writeString(file, first), http).require();
-
-        assertThat(load("contracts", Files.writeString(file, first + row.formatted(3)), http)
-                        .output())
-                .contains("earlier edition");
-        load("contracts", Files.writeString(file, row.formatted(4)), http).require();
-        assertThat(rows("SELECT n FROM contracts ORDER BY n")).hasToString("[[1],[2],[4]]");
     }
 
     @Test
@@ -423,16 +444,16 @@ class LoadTest {
                                  {'name': 'x', 'born': date '2000-01-01'} AS driver
                           FROM range(12000) AS r(i)) TO '%s' (FORMAT parquet, ROW_GROUP_SIZE 4096)""".formatted(file));
         }
-        String command = "TZ=Europe/Berlin \"$0\" load trips \"$1\" --http "
+        String command = "TZ=Europe/Berlin \"$0\" load trips \"$1\" --type 'stops=long[]' --http "
                 + cluster.node(0).http();
         assertThat(Program.run(Map.of(), "sh", "-c", command, LAUNCHER, file.toString())
                         .require())
                 .contains("12,000 rows loaded");
         assertThat(
                         rows(
-                                "SELECT n, code, nothing, fare, day, local, instant, \"driver.name\", \"driver.born\" FROM trips WHERE n = 11999"))
+                                "SELECT n, code, nothing, fare, day, local, instant, \"driver.name\", \"driver.born\", stops FROM trips WHERE n = 11999"))
                 .isEqualTo(Json.parse("""
-                [[11999, "2024-01-01", null, 1.25, "2024-02-29T00:00:00Z", "2024-03-31T02:30:00.250Z", "2024-10-27T00:30:00Z", "x", "2000-01-01T00:00:00Z"]]"""));
+                [[11999, "2024-01-01", null, 1.25, "2024-02-29T00:00:00Z", "2024-03-31T02:30:00.250Z", "2024-10-27T00:30:00Z", "x", "2000-01-01T00:00:00Z", [1, 2]]]"""));
     }
 
     @Test

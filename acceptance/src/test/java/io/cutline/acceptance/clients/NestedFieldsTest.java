@@ -235,6 +235,7 @@ class NestedFieldsTest {
                         Program.HOME.resolve("bin/cutline").toString(),
                         "load",
                         "loaded",
+                        "--unmapped=lines._id,lines.tags,mixed",
                         file.toString(),
                         "--http",
                         cluster.node(0).http())

@@ -1,6 +1,5 @@
 package io.cutline.tools.files;
 
-import java.util.BitSet;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
@@ -25,14 +24,6 @@ final class ColumnSurvey {
     /** Three times three digits are more often a telephone number. */
     private static final Pattern SPACED = Pattern.compile("(?!.{11}$)-?[1-9]\\d{0,2}( \\d{3}){1,6}");
 
-    /** With a year of four digits, in any language, and perhaps with a time. */
-    static final Pattern SOME_DATE = Pattern.compile(
-            "((DAY_(DAY|MONTH)|MONTH_DAY)_YEAR|YEAR_(DAY|MONTH)_DAY[.\u65e5]?)([ ,T]+\\d\\d?[:.]\\d\\d.*)?"
-                    .replace("DAY", "[0-3]?\\d")
-                    .replace("MONTH", "\\p{L}{3,12}")
-                    .replace("YEAR", "(19|20)\\d\\d")
-                    .replace("_", "[-/., \u5e74\u6708]{1,2}"));
-
     private static final Pattern YEAR = Pattern.compile("(19|20)\\d\\d");
 
     /** How databases and spreadsheets write that there is no value. */
@@ -42,26 +33,18 @@ final class ColumnSurvey {
     /** Namibia, North America, or R's missing value. */
     private static final String NA = "NA";
 
-    private static final Pattern IDENTIFIER = Pattern.compile("\\p{Ll}[\\p{Ll}\\d_]*|(19|20)\\d\\d");
-
-    /** Bits of {@link #lookOf}. */
-    private static final int DIGIT_OR_ADDRESS = 4 | 16;
-
-    /** So few words among numbers or dates stand for missing values, however often they come. */
-    private static final int FEW_WORDS = 2;
-
     private final String name;
     private final Heading heading;
     private final String missing;
-    private final BitSet looks = new BitSet();
     private final NumbersSeen numbers;
     private final DatesSeen dates;
     private final Set<String> someWords = new HashSet<>();
+    private final Lookalikes oddDates = new Lookalikes(DateSpelling::mayBeDate);
+    private final Lookalikes oddAmounts =
+            new Lookalikes(AMOUNT.asMatchPredicate().or(SPACED.asMatchPredicate()));
     private long booleans;
     private long words;
     private boolean onlyCodes = true;
-    private boolean onlyAmounts = true;
-    private boolean onlyDates = true;
     private boolean hasCells;
     private boolean hasProse;
     private Cell firstWord;
@@ -87,7 +70,6 @@ final class ColumnSurvey {
         }
         if (!Character.isLetter(text.charAt(0)) && !ADDRESS.matcher(text).matches() && numbers.add(cell)) {
             dates.addNumber(cell);
-            looks.set(lookOf("0"));
         } else if (BOOLEAN.matcher(text).matches()) {
             booleans++;
         } else if (!dates.add(cell)) {
@@ -95,12 +77,10 @@ final class ColumnSurvey {
             firstWord = firstWord == null ? cell : firstWord;
             firstDumpedNull = firstDumpedNull == null && DUMPED_NULLS.contains(text) ? cell : firstDumpedNull;
             firstNa = firstNa == null && text.equals(NA) && !missing.equals(NA) ? cell : firstNa;
-            looks.set(lookOf(text));
             onlyCodes = onlyCodes && CODE.matcher(text).matches();
-            onlyAmounts = onlyAmounts
-                    && (AMOUNT.matcher(text).matches() || SPACED.matcher(text).matches());
-            onlyDates = onlyDates && SOME_DATE.matcher(text).matches();
-            if (someWords.size() <= FEW_WORDS) {
+            oddAmounts.add(cell);
+            oddDates.add(cell);
+            if (someWords.size() <= Lookalikes.FEW_WORDS) {
                 someWords.add(text);
             }
         }
@@ -117,32 +97,9 @@ final class ColumnSurvey {
                         && !YEAR.matcher(name).matches());
     }
 
-    /** Whether its name is one that only columns have, or is a word where each of its cells is a value, a code or an address. */
-    boolean isSurelyNamed() {
-        boolean isPlain = (lookOf(name) & DIGIT_OR_ADDRESS) == 0;
-        boolean standsOut = hasCells
-                && (words == 0 || (isPlain && looks.stream().allMatch(look -> (look & DIGIT_OR_ADDRESS) != 0)));
-        return standsOut || name.equals(CsvLines.ROW_LABEL) || (isPlain && heading.isUsual() && !heading.mayBeValue());
-    }
-
-    /** Whether its name is usual, or is written as names are and as none of its cells is. One such may be chance. */
-    boolean isLikelyNamed() {
-        return (heading.isUsual() && (lookOf(name) & DIGIT_OR_ADDRESS) == 0)
-                || (IDENTIFIER.matcher(name).matches() && !looks.get(lookOf(name)));
-    }
-
-    /** Which kinds of character a text has, as bits. Spaces and most punctuation vary within a column, and do not count. */
-    private static int lookOf(String text) {
-        int kinds = 0;
-        for (int i = 0; i < text.length(); i++) {
-            char next = text.charAt(i);
-            kinds |= (Character.isLowerCase(next) ? 1 : 0)
-                    | (Character.isUpperCase(next) ? 2 : 0)
-                    | (Character.isDigit(next) ? 4 : 0)
-                    | (next == '_' ? 8 : 0)
-                    | (next == '@' || next == '/' ? 16 : 0);
-        }
-        return kinds;
+    /** Whether its name is a way to write that there is no value, and so would fit any column as a cell. */
+    boolean isNamedLikeNoValue() {
+        return name.equals(CsvLines.ROW_LABEL) || name.equals(NA) || DUMPED_NULLS.contains(name);
     }
 
     boolean hasCells() {
@@ -178,22 +135,24 @@ final class ColumnSurvey {
             throw missingOrText(firstDumpedNull, "as a program writes a missing value");
         } else if (firstNa != null) {
             throw missingOrText(firstNa, "as R writes a missing value");
-        } else if (words > 0 && onlyDates) {
+        } else if (oddDates.first().isPresent()) {
+            Cell date = oddDates.first().get();
             throw new Ambiguity("%s, a date in no usual form; give its pattern to --date-format, or give %s"
-                    .formatted(firstWord, firstWord.asText()));
-        } else if (words > 0 && onlyAmounts) {
+                    .formatted(date, date.asText()));
+        } else if (oddAmounts.first().isPresent()) {
+            Cell amount = oddAmounts.first().get();
             throw new Ambiguity(
                     "%s, a number with a sign, a space or a unit that no column can hold; save it as a plain number, or give %s"
-                            .formatted(firstWord, firstWord.asText()));
+                            .formatted(amount, amount.asText()));
         }
         boolean allCodes = onlyCodes && numbers.arePlain() && dates.count() == 0;
-        if (words > 0 && values > 0 && !allCodes && (values >= words || someWords.size() <= FEW_WORDS)) {
+        if (words > 0 && values > 0 && !allCodes && (values >= words || someWords.size() <= Lookalikes.FEW_WORDS)) {
             throw missingOrText(firstWord, "among " + (dates.count() > 0 ? "dates" : "numbers"));
         }
         return hasProse ? "text" : "keyword";
     }
 
-    private static Ambiguity missingOrText(Cell cell, String where) {
+    static Ambiguity missingOrText(Cell cell, String where) {
         return new Ambiguity("%s, %s; give it to --null if it stands for no value, or give %s"
                 .formatted(cell, where, cell.asText()));
     }

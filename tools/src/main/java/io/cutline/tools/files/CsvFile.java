@@ -24,8 +24,9 @@ final class CsvFile implements DataFile {
         boolean mapsAll = index.map(Index::isDynamic).orElse(true);
         Map<String, ColumnSurvey> surveys = survey();
         boolean namesNoField = Collections.disjoint(known.keySet(), surveys.keySet());
-        if (namesNoField && options.columns.isEmpty() && !options.header) {
-            requireHeader(surveys);
+        boolean headerIsInDoubt = namesNoField && options.columns.isEmpty() && !options.header;
+        if (headerIsInDoubt) {
+            requireNoValueAsName(surveys);
         }
         if (!mapsAll && !known.isEmpty() && !surveys.isEmpty() && namesNoField) {
             throw new Ambiguity(
@@ -47,7 +48,7 @@ final class CsvFile implements DataFile {
                                 layout.delimiter() == ';' ? DecimalMark.COMMA : DecimalMark.POINT,
                                 proven.size() == 1 ? Optional.of(proven.getFirst()) : Optional.empty()));
             } catch (Ambiguity e) {
-                if (mapsAll || known.containsKey(name)) {
+                if ((mapsAll && !options.isLeftUnmapped(name)) || known.containsKey(name)) {
                     doubts.add(e.getMessage());
                 }
                 columns.put(name, CsvColumn.ofText("keyword"));
@@ -61,6 +62,12 @@ final class CsvFile implements DataFile {
                                 .formatted(line.number())));
         if (!doubts.isEmpty()) {
             throw new Ambiguity(String.join("\n", doubts));
+        } else if (headerIsInDoubt
+                && !surveys.isEmpty()
+                && surveys.keySet().stream().allMatch(name -> fitsItsColumn(name, surveys.get(name)))) {
+            throw new Ambiguity(
+                    "line %d would fit as a row, so it may be the header or the first row; give --header, or --columns if the file has none"
+                            .formatted(layout.skip() + 1));
         }
     }
 
@@ -85,7 +92,7 @@ final class CsvFile implements DataFile {
         return surveys;
     }
 
-    private void requireHeader(Map<String, ColumnSurvey> surveys) throws Ambiguity {
+    private void requireNoValueAsName(Map<String, ColumnSurvey> surveys) throws Ambiguity {
         for (var column : surveys.entrySet()) {
             if (column.getValue().isNamedLikeItsCells()) {
                 throw new Ambiguity(
@@ -93,17 +100,14 @@ final class CsvFile implements DataFile {
                                 .formatted(layout.skip() + 1, Json.write(column.getKey())));
             }
         }
-        List<ColumnSurvey> filled =
-                surveys.values().stream().filter(ColumnSurvey::hasCells).toList();
-        long likely = filled.stream().filter(ColumnSurvey::isLikelyNamed).count();
-        if (!filled.isEmpty()
-                && !surveys.keySet().stream().allMatch(name -> name.matches("[a-z]"))
-                && surveys.values().stream().noneMatch(ColumnSurvey::isSurelyNamed)
-                && (likely < 2 || 2 * likely <= filled.size())) {
-            throw new Ambiguity(
-                    "line %d looks like the lines below it, so it may be the header or the first row; give --header, or --columns if the file has none"
-                            .formatted(layout.skip() + 1));
-        }
+    }
+
+    /** Whether a column's name could be one of its cells. What the name means is no evidence. */
+    private boolean fitsItsColumn(String name, ColumnSurvey survey) {
+        var asRow = new CsvLines.Line(0, Map.of(name, name), Optional.empty());
+        return survey.isNamedLikeNoValue()
+                || options.nulls.contains(name)
+                || CsvRows.row(asRow, columns, new Ids.ByLine("")) instanceof Row.Document;
     }
 
     private CsvLines lines() throws IOException {
@@ -112,7 +116,7 @@ final class CsvFile implements DataFile {
 
     @Override
     public Proposal propose() {
-        return new Proposal(types(), known);
+        return new Proposal(types(), known, options::isLeftUnmapped);
     }
 
     private Map<String, String> types() {
@@ -123,7 +127,7 @@ final class CsvFile implements DataFile {
 
     @Override
     public Map<String, String> columnTypes() throws IOException {
-        return new Proposal(types(), Map.of()).types();
+        return new Proposal(types(), Map.of(), options::isLeftUnmapped).types();
     }
 
     @Override

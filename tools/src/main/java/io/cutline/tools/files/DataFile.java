@@ -34,6 +34,7 @@ interface DataFile {
         TextFile text = TextFile.of(path, options.encoding);
         if (options.delimiter.isEmpty() && !ending.matches("[ct]sv")) {
             if (TextFile.startsWith(path, ParquetRows.MAGIC)) {
+                options.requireNoneForCells("Parquet", false);
                 return new ParquetFile(
                         path,
                         ParquetFooter.checkedColumns(path),
@@ -42,14 +43,20 @@ interface DataFile {
             }
             int first = text.firstMark();
             if (first == '[') {
-                return new Typed(ids -> new JsonArrayRows(text, ids), options.types);
+                return ofJson(ids -> new JsonArrayRows(text, ids, options.nulls), options);
             } else if (first == '{' || ending.contains("json")) {
                 JsonTable.requireNone(text);
-                return new Typed(ids -> new JsonRows(text, ids), options.types);
+                return ofJson(ids -> new JsonRows(text, ids, options.nulls), options);
             }
         }
         CsvLayout layout = CsvLayout.of(text, options, ending.equals("tsv") ? '\t' : ',');
         return new CsvFile(layout, options, index);
+    }
+
+    private static DataFile ofJson(Opener objects, FileOptions options) throws IOException {
+        options.requireNoneForCells("JSON", true);
+        return new Typed(
+                options.noActions ? objects : ids -> new BulkRows(objects.open(new Ids.ByLine("")), ids), options);
     }
 
     interface Opener {
@@ -57,11 +64,11 @@ interface DataFile {
     }
 
     /** A file whose values have types of their own. */
-    record Typed(Opener opener, Map<String, String> chosen) implements DataFile {
+    record Typed(Opener opener, FileOptions options) implements DataFile {
         @Override
         public Proposal propose() throws IOException {
             try (Rows rows = open(new Ids.ByLine(""))) {
-                var proposal = new Proposal(rows.declaredTypes(), chosen);
+                var proposal = new Proposal(rows.declaredTypes(), options.types, options::isLeftUnmapped);
                 for (var row = rows.next(); row.isPresent(); row = rows.next()) {
                     if (row.get() instanceof Row.Document document) {
                         proposal.show(document.line(), Json.parseExactly(document.source()));

@@ -30,6 +30,25 @@ record DateSpelling(String pattern, Function<String, Optional<String>> toIso) {
             Pattern.compile("\\d{4}-\\d\\d-\\d\\d(T\\d\\d:\\d\\d(:\\d\\d(\\.\\d{1,9})?)?(Z|[-+]\\d\\d(:\\d\\d)?)?)?");
     private static final Pattern COUNT = Pattern.compile("-?\\d{1,15}");
 
+    private static final int LONGEST_DATE = 80;
+
+    /** With a year of four digits, in any language, and perhaps with a weekday and a time. */
+    private static final Pattern WITH_A_YEAR = Pattern.compile(
+            "(\\p{L}{2,12}\\.?,? )?((DAY_(DAY|MONTH)|MONTH_DAY)_YEAR|YEAR_(DAY|MONTH)_DAY[.\u65e5]?)(\\D{1,5}\\d\\d?[:.]\\d\\d.*)?"
+                    .replace("DAY", "[0-3]?\\d")
+                    .replace("MONTH", "\\p{L}{3,12}")
+                    .replace("YEAR", "(19|20)\\d\\d")
+                    .replace("_", "[-/., \u5e74\u6708]{1,2}"));
+
+    /** An English month beside a number, a day in digits beside a time, or ISO 8601's short form. */
+    private static final Pattern SIGNS_OF_A_DATE = Pattern.compile(
+            "(?i)\\d(st|nd|rd|th)?[-/., ]{0,2}(of )?MONTH(?!\\p{L})|(?<!\\p{L})MONTH[-/., ]{1,3}\\d|DAY.*TIME|TIME.*DAY|^\\d{8}T\\d{4}"
+                    .replace(
+                            "MONTH",
+                            "(jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?|sep(t|tember)?|oct(ober)?|(nov|dec)(ember)?)")
+                    .replace("DAY", "(?<![\\d.])\\d{1,4}[-/.]\\d\\d?[-/.]\\d{2,4}(?![\\d.])")
+                    .replace("TIME", "\\d:\\d\\d"));
+
     static final String SERIAL_DAY = "serial_day";
 
     /** From April 1900, since spreadsheets disagree on that February. */
@@ -65,6 +84,14 @@ record DateSpelling(String pattern, Function<String, Optional<String>> toIso) {
                     "d-MMM-yy")
             .map(DateSpelling::of)
             .toList();
+
+    /** Whether the text looks like a date in some spelling, known or not. That only decides whether the user is asked. */
+    static boolean mayBeDate(String text) {
+        return text.length() <= LONGEST_DATE
+                && text.chars().anyMatch(Character::isDigit)
+                && (WITH_A_YEAR.matcher(text).matches()
+                        || SIGNS_OF_A_DATE.matcher(text).find());
+    }
 
     static boolean isIso(String text) {
         return ISO_8601.matcher(text).matches();

@@ -1,5 +1,6 @@
 package io.cutline.tools.files;
 
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -45,18 +46,19 @@ final class Digits {
     }
 
     void see(Row.Document row) {
-        Leaves.forEach(row.source(), (name, token, text) -> {
-            if (firstLosses.containsKey(name) || mayRound.test(name)) {
-                return;
-            }
-            JsonNode field = fields.containsKey(name) ? fields.get(name) : newFields.definition(name, token, text);
-            String type = field.path("type").asText();
-            if (drops(type, field, text)) {
-                firstLosses.put(
-                        name,
-                        "%s, with more digits than its %s keeps".formatted(new Cell(row.line(), name, text), type));
-            }
-        });
+        Leaves.forEach(row.source(), (name, token, text) -> see(new Cell(row.line(), name, text), token));
+    }
+
+    void see(Cell cell, JsonToken token) {
+        String name = cell.column();
+        if (firstLosses.containsKey(name) || mayRound.test(name)) {
+            return;
+        }
+        JsonNode field = fields.containsKey(name) ? fields.get(name) : newFields.definition(name, token, cell.text());
+        String type = field.path("type").asText();
+        if (drops(type, field, cell.text())) {
+            firstLosses.put(name, "%s, with more digits than its %s keeps".formatted(cell, type));
+        }
     }
 
     Set<String> fieldsThatLose() {

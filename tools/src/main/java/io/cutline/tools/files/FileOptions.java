@@ -1,5 +1,6 @@
 package io.cutline.tools.files;
 
+import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -22,7 +23,7 @@ final class FileOptions {
             names = "--type",
             paramLabel = "FIELD=TYPE",
             showDefaultValue = Visibility.NEVER,
-            description = "The type of a field in a new index, in place of the guess.")
+            description = "The type of a field in a new index, in place of the guess. TYPE[] is an array.")
     Map<String, String> types = new LinkedHashMap<>();
 
     @Option(names = "--encoding", paramLabel = "NAME", description = "Of text that has no byte order mark.")
@@ -72,7 +73,7 @@ final class FileOptions {
             names = "--null",
             paramLabel = "TEXT",
             showDefaultValue = Visibility.NEVER,
-            description = "A cell that stands for no value, such as #N/A.")
+            description = "A cell, or a value in JSON, that stands for no value, such as #N/A.")
     Set<String> nulls = new HashSet<>();
 
     @Option(
@@ -118,6 +119,21 @@ final class FileOptions {
     Set<String> rounded = new HashSet<>();
 
     @Option(
+            names = "--unmapped",
+            split = ",",
+            paramLabel = "FIELD",
+            showDefaultValue = Visibility.NEVER,
+            description =
+                    "Lets these fields, and those inside them, have no column. _source has them. '*' is all that get none.")
+    Set<String> unmapped = new HashSet<>();
+
+    /** It is off because a bulk's actions would become documents. Turn it on for documents that look like actions. */
+    @Option(
+            names = "--no-actions",
+            description = "Every object of the JSON is a document, and none is a bulk's action.")
+    boolean noActions;
+
+    @Option(
             names = "--bytes",
             paramLabel = "text|base64",
             showDefaultValue = Visibility.NEVER,
@@ -138,8 +154,30 @@ final class FileOptions {
         return rounded.contains(field) || "double".equals(types.get(field));
     }
 
+    /** Whether the user has named the field, or an object around it. */
+    boolean isLeftUnmapped(String field) {
+        return unmapped.stream().anyMatch(named -> (field + ".").startsWith(named + "."));
+    }
+
+    boolean mayLackColumn(String field) {
+        return unmapped.contains("*") || isLeftUnmapped(field);
+    }
+
+    /** Refuses the options that say how to read a cell of CSV, which would otherwise do nothing. */
+    void requireNoneForCells(String format, boolean takesNulls) throws IOException {
+        if (skip > 0
+                || !columns.isEmpty()
+                || decimal.isPresent()
+                || !dates.isEmpty()
+                || (!takesNulls && !nulls.isEmpty())) {
+            throw new IOException("it is %s, to which --skip, --columns, --decimal%s do not apply"
+                    .formatted(format, takesNulls ? " and --date-format" : ", --date-format and --null"));
+        }
+    }
+
     boolean anyIsGiven() {
         return skip > 0
+                || noActions
                 || !encoding.equals(StandardCharsets.UTF_8)
                 || Stream.of(delimiter, quotes, backslashes, decimal, bytes).anyMatch(Optional::isPresent)
                 || !Stream.of(types.keySet(), columns, nulls, dates).allMatch(Collection::isEmpty);

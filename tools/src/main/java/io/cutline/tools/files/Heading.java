@@ -14,21 +14,6 @@ record Heading(List<String> words) {
             joined modified month on ordered period posted shipped since start time timestamp until updated when
             """);
 
-    private static final Set<String> OF_OTHER_THINGS = setOf("""
-            account address author body brand buyer category city class client code col color colour column comment company
-            contact content country currency customer department desc description domain e email employee field file first
-            firstname from full gender group host id item job key kind label land language last lastname level location mail
-            manager message model name no nom nombre note notes number of order ort owner parent path phone product project
-            region role sku source stadt state status street subject supplier surname tag tags target team text tier title
-            to type unit url user username value vendor ville vorname word
-            """);
-
-    /** These are as often a country, a status or a role. */
-    private static final Set<String> ALSO_VALUES = setOf("""
-            at author buyer client created customer delivered due e employee end file full joined mail manager modified no on
-            ordered owner parent phone posted shipped start supplier target team text to updated user vendor
-            """);
-
     private static final Set<String> OF_NUMBERS = setOf("""
             amount area avg balance betrag budget bytes cents cost count discount distance eur fare fee gbp height id income key
             km length max mean min ms n no nr num number pay plz population port postal postcode preis price prix profit qty
@@ -40,9 +25,6 @@ record Heading(List<String> words) {
             account article build chapter clause code firmware icd item paragraph part ref release rev revision section sku ver
             version wbs
             """);
-
-    private static final Set<String> OF_PERIODS_AND_IDS =
-            setOf("batch hour id postcode quarter run ts week year zip zipcode");
 
     static Heading of(String name) {
         return new Heading(BETWEEN_WORDS
@@ -56,26 +38,12 @@ record Heading(List<String> words) {
         return Set.of(words.strip().split("\\s+", -1));
     }
 
-    boolean isUsual() {
-        return !words.isEmpty()
-                && words.stream().allMatch(word -> OF_DAYS.contains(word) || OF_OTHER_THINGS.contains(word));
-    }
-
-    boolean mayBeValue() {
-        return words.size() == 1 && ALSO_VALUES.contains(words.getFirst());
-    }
-
     boolean suggestsNumbers() {
         return words.stream().anyMatch(OF_NUMBERS::contains);
     }
 
     boolean suggestsCodes() {
         return !words.isEmpty() && OF_CODES.contains(words.getLast());
-    }
-
-    boolean suggestsPeriodsOrIds() {
-        return !words.contains("per")
-                && (suggestsDays() || suggestsCodes() || words.stream().anyMatch(OF_PERIODS_AND_IDS::contains));
     }
 
     boolean suggestsDays() {

@@ -11,11 +11,13 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -28,6 +30,7 @@ import java.util.stream.Gatherers;
 /**
  * Sends rows to an index, several bulks at a time. Each row has a fixed id and is sent as a {@code create} or with its version, so a row
  * whose fate is unknown can be sent again: whichever copy comes second is refused, however late it is. Under {@link OnClash#REPLACE} both copies are taken, and say the same.
+ * So are both copies of a {@link BulkAction}, which is sent as it is.
  */
 final class Importer {
     private static final int SENDERS = 4;
@@ -39,6 +42,7 @@ final class Importer {
     private static final Duration FIRST_PAUSE = Duration.ofMillis(50);
     static final Duration LONGEST_PAUSE = Duration.ofSeconds(2);
 
+    private static final int NOT_FOUND = 404;
     private static final int CONFLICT = 409;
     static final Set<Integer> ROW_AT_FAULT = Set.of(400, 413);
     /** No node listens, or the cluster is busy. */
@@ -108,6 +112,21 @@ final class Importer {
                 throw e;
             }
         }));
+        return new Tally(saved.get(), present.get(), rejected.get());
+    }
+
+    /** As {@link #run}, but a row is sent only when each earlier one of its id has been settled, so that no retry overtakes it. */
+    Tally runInOrder(Rows rows, LongConsumer progress) {
+        for (var bulk = nextBulk(rows); !bulk.isEmpty(); bulk = nextBulk(rows)) {
+            Map<String, Integer> times = new HashMap<>();
+            Map<Integer, List<Row.Document>> byTime = new TreeMap<>();
+            for (Row.Document row : bulk) {
+                byTime.computeIfAbsent(times.merge(row.id(), 1, Integer::sum), _ -> new ArrayList<>())
+                        .add(row);
+            }
+            byTime.values().forEach(this::save);
+            progress.accept(bulk.getLast().line());
+        }
         return new Tally(saved.get(), present.get(), rejected.get());
     }
 
@@ -231,6 +250,11 @@ final class Importer {
                 } else if (status == CONFLICT && ImportRound.hadEnded(reason)) {
                     onLate.accept(row.id());
                     return true;
+                } else if (row.action().isPresent() && (status == CONFLICT || status == NOT_FOUND)) {
+                    if (status == CONFLICT && isThere(row, node)) {
+                        (inDoubt.contains(row) ? saved : present).incrementAndGet();
+                        return true;
+                    }
                 } else if (status == CONFLICT) {
                     return settleConflict(row, node, inDoubt.contains(row));
                 } else if (!ROW_AT_FAULT.contains(status)) {
@@ -240,6 +264,14 @@ final class Importer {
             }
         }
         return true;
+    }
+
+    /** Whether the index has just the document that an action was refused for, as when a load is run again. */
+    private boolean isThere(Row.Document row, int node) {
+        return !row.isDeleted()
+                && new RemoteIndex(router.node(node).rest(), index)
+                        .source(row.id())
+                        .equals(Optional.of(Json.parseExactly(row.source())));
     }
 
     private boolean settleConflict(Row.Document row, int node, boolean sentBefore) {
@@ -272,6 +304,10 @@ final class Importer {
         String target = "\":{\"_index\":" + Json.write(index) + ",\"_id\":";
         StringBuilder body = new StringBuilder();
         for (Row.Document row : rows) {
+            if (row.action().isPresent()) {
+                body.append(row.action().get().lines(index, row.id()));
+                continue;
+            }
             body.append("{\"")
                     .append(row.isDeleted() ? "delete" : verb)
                     .append(target)

@@ -1,22 +1,23 @@
 package io.cutline.tools.files;
 
-import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import io.cutline.tools.client.Json;
 import java.io.IOException;
-import java.io.StringWriter;
 import java.util.Optional;
+import java.util.Set;
 
 /** One JSON array of objects, which is never in memory as a whole. A fault in its syntax ends the reading. */
 final class JsonArrayRows implements Rows {
     private final TextFile file;
     private final JsonParser parser;
     private final Ids ids;
+    private final Set<String> nulls;
     private long position;
 
-    JsonArrayRows(TextFile file, Ids ids) throws IOException {
+    JsonArrayRows(TextFile file, Ids ids, Set<String> nulls) throws IOException {
+        this.nulls = nulls;
         this.file = file;
         this.parser = Json.MAPPER.createParser(file.open());
         this.ids = ids;
@@ -33,29 +34,11 @@ final class JsonArrayRows implements Rows {
                 }
                 return Optional.empty();
             }
-            return Optional.of(JsonRows.row(++position, element(), file, ids));
+            return Optional.of(JsonRows.row(++position, JsonRows.copy(parser, nulls), file, ids));
         } catch (JsonProcessingException e) {
             throw new IOException(
                     "not JSON, on line " + parser.currentLocation().getLineNr() + ": " + e.getOriginalMessage(), e);
         }
-    }
-
-    /** On one line, with every digit of its numbers. */
-    private String element() throws IOException {
-        StringWriter text = new StringWriter();
-        try (JsonGenerator out = Json.MAPPER.createGenerator(text)) {
-            int open = 0;
-            do {
-                JsonToken token = open == 0 ? parser.currentToken() : parser.nextToken();
-                open += token.isStructStart() ? 1 : token.isStructEnd() ? -1 : 0;
-                if (token.isNumeric()) {
-                    out.writeNumber(parser.getText());
-                } else {
-                    out.copyCurrentEvent(parser);
-                }
-            } while (open > 0);
-        }
-        return text.toString();
     }
 
     @Override

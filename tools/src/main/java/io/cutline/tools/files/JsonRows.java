@@ -1,20 +1,30 @@
 package io.cutline.tools.files;
 
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cutline.tools.client.Json;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.StringWriter;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.Optional;
+import java.util.Set;
 
 /** One JSON object a line, which is stored as it was written. Blank lines are skipped. */
 final class JsonRows implements Rows {
     private final TextFile file;
     private final BufferedReader reader;
     private final Ids ids;
+    private final Set<String> nulls;
     private long line;
 
-    JsonRows(TextFile file, Ids ids) throws IOException {
+    /** @param nulls values that stand for no value. A line that has one is stored with null in its place */
+    JsonRows(TextFile file, Ids ids, Set<String> nulls) throws IOException {
+        this.nulls = nulls;
         this.file = file;
         this.reader = file.open();
         this.ids = ids;
@@ -25,10 +35,44 @@ final class JsonRows implements Rows {
         for (String text = reader.readLine(); text != null; text = reader.readLine()) {
             line++;
             if (!text.isBlank()) {
-                return Optional.of(row(line, text, file, ids));
+                Row row = row(line, text, file, ids);
+                return Optional.of(
+                        row instanceof Row.Document && !nulls.isEmpty() ? row(line, withNulls(text), ids) : row);
             }
         }
         return Optional.empty();
+    }
+
+    private String withNulls(String source) throws IOException {
+        Set<String> found = new HashSet<>();
+        Leaves.forEach(source, (_, _, text) -> found.add(text));
+        if (Collections.disjoint(found, nulls)) {
+            return source;
+        }
+        try (JsonParser parser = Json.MAPPER.createParser(source)) {
+            parser.nextToken();
+            return copy(parser, nulls);
+        }
+    }
+
+    /** The value at which the parser stands, on one line, with every digit of its numbers, and with null for any of the nulls. */
+    static String copy(JsonParser parser, Set<String> nulls) throws IOException {
+        StringWriter text = new StringWriter();
+        try (JsonGenerator out = Json.MAPPER.createGenerator(text)) {
+            int open = 0;
+            do {
+                JsonToken token = open == 0 ? parser.currentToken() : parser.nextToken();
+                open += token.isStructStart() ? 1 : token.isStructEnd() ? -1 : 0;
+                if (token.isScalarValue() && nulls.contains(parser.getText())) {
+                    out.writeNull();
+                } else if (token.isNumeric()) {
+                    out.writeNumber(parser.getText());
+                } else {
+                    out.copyCurrentEvent(parser);
+                }
+            } while (open > 0);
+        }
+        return text.toString();
     }
 
     static Row row(long line, String source, TextFile file, Ids ids) {

@@ -5,6 +5,7 @@ import io.cutline.tools.client.Json;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** Notices a table that was saved as one JSON object, as pandas does by default and as services wrap their replies. */
@@ -12,9 +13,10 @@ final class JsonTable {
     private JsonTable() {}
 
     static void requireNone(TextFile file) throws IOException {
-        try (Rows rows = new JsonRows(file, new Ids.ByLine(""))) {
+        try (Rows rows = new JsonRows(file, new Ids.ByLine(""), Set.of())) {
             if (rows.next().orElse(null) instanceof Row.Document only
                     && rows.next().isEmpty()
+                    && BulkAction.of(only.source()).isEmpty()
                     && isTable(Json.parse(only.source()))) {
                 throw new Ambiguity(
                         "its one object may be a document or a whole table; save a table as an array of rows (orient=\"records\" in pandas), or put a document in [ ]");

@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -26,12 +27,13 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "load",
         description = {
-            "Loads CSV, NDJSON, a JSON array or Parquet into an index, which is created if need be.",
+            "Loads CSV, NDJSON, a JSON array or Parquet into an index, which is created if need be, or applies a bulk.",
             "Running it again adds only what is missing. Exits with 1 if any line was rejected.",
             "A file that can be read in two ways is not loaded, and the message names the option that settles it."
         })
 public final class LoadCommand implements Callable<Integer> {
     private static final int HASH_DIGITS = 16;
+    private static final int USUAL_SHARDS = 6;
 
     @Parameters(index = "0", paramLabel = "INDEX", description = "The index to add to.")
     String name;
@@ -57,14 +59,19 @@ public final class LoadCommand implements Callable<Integer> {
     boolean replace;
 
     /**
-     * Skips the query that looks for an earlier edition of the file. It is off because the rows of an edited file
-     * would count twice. Turn it on if they should, or if the user may not query. See journal/loading-files.md.
+     * Skips the query that looks for other rows in the index. It is off because the rows of an edited file would count
+     * twice. Turn it on for a file of new rows, or if the user may not query.
+     * See journal/bugs/130-load-doubles-drops-or-changes-rows.md.
      */
-    @Option(names = "--append", description = "Adds the rows even if another file has put most of them there.")
+    @Option(names = "--append", description = "Adds the rows although the index has others, which they might repeat.")
     boolean append;
 
-    @Option(names = "--shards", paramLabel = "N", description = "For a new index.")
-    int shards = 6;
+    @Option(
+            names = "--shards",
+            paramLabel = "N",
+            showDefaultValue = Visibility.NEVER,
+            description = "For a new index, which has " + USUAL_SHARDS + " otherwise.")
+    Optional<Integer> shards = Optional.empty();
 
     /**
      * Gains a chance to correct guessed types before any row is loaded, which is nothing to measure. It is off because
@@ -120,14 +127,18 @@ public final class LoadCommand implements Callable<Integer> {
             rehearsal = rehearse(data, ids, reading(proposal::types), Json.MAPPER.createObjectNode());
             create(nodes, reading(() -> definition(proposal)));
         } else {
+            if (shards.filter(count -> count
+                            != existing.get()
+                                    .settings()
+                                    .path("number_of_shards")
+                                    .asInt())
+                    .isPresent()) {
+                throw new IllegalStateException("--shards differs from the shards of " + name + ", which exists");
+            }
             Map<String, String> added = reading(() -> columnsToAdd(existing.get(), data));
             rehearsal = rehearse(data, ids, added, existing.get().mappings());
-            if (!append) {
-                requireFirstEdition(
-                        nodes.throughAny(index -> EarlierEdition.suspects(
-                                new Table(index), existing.get().mappings(), ids, rehearsal)),
-                        data,
-                        ids);
+            if (!append && rehearsal.makesIds()) {
+                requireNoOtherRows(nodes, existing.get().mappings(), ids);
             }
             if (!added.isEmpty()) {
                 nodes.throughAny(index -> {
@@ -136,9 +147,13 @@ public final class LoadCommand implements Callable<Integer> {
                 });
             }
         }
-        Importer.Tally tally = load(nodes, data, ids, rehearsal.lines());
+        Importer.Tally tally = load(nodes, data, ids, rehearsal);
         System.out.printf(
-                "%,d rows loaded, %,d there already, %,d rejected%n", tally.saved(), tally.present(), tally.rejected());
+                "%,d %s, %,d there already, %,d rejected%n",
+                tally.saved(),
+                rehearsal.hasActions() ? "actions applied" : "rows loaded",
+                tally.present(),
+                tally.rejected());
         return tally.rejected() == 0 ? 0 : 1;
     }
 
@@ -153,13 +168,12 @@ public final class LoadCommand implements Callable<Integer> {
     }
 
     private Map<String, String> columnsToAdd(RemoteIndex.Description existing, DataFile data) throws IOException {
+        if (!existing.isDynamic()) {
+            return Map.of();
+        }
         Map<String, String> added = new LinkedHashMap<>(data.columnTypes());
         added.putAll(options.types);
         added.keySet().removeAll(existing.types().keySet());
-        if (!added.isEmpty() && !existing.isDynamic()) {
-            System.err.println("Not in the mapping, and so no columns: " + String.join(", ", added.keySet()));
-            return Map.of();
-        }
         // An object that is mapped may have its own rule for new fields.
         added.keySet()
                 .removeIf(field -> !options.types.containsKey(field)
@@ -172,17 +186,24 @@ public final class LoadCommand implements Callable<Integer> {
             throws IOException {
         Map<String, ObjectNode> fields = RemoteIndex.fieldsOf(mappings);
         fields.putAll(RemoteIndex.fieldsOf(RemoteIndex.mapping(added)));
+        var newFields = new NewFields(mappings);
         return reading(() -> Rehearsal.of(
-                data, ids, replace && idField != null, new Digits(fields, new NewFields(mappings), options::mayRound)));
+                data,
+                ids,
+                replace && idField != null,
+                new Digits(fields, newFields, options::mayRound),
+                new MissingColumns(fields, field -> propose || newFields.areMapped() || options.mayLackColumn(field))));
     }
 
-    private void requireFirstEdition(List<EarlierEdition> suspects, DataFile data, Ids ids) throws IOException {
-        if (reading(() -> EarlierEdition.isAmong(suspects, data, ids))) {
+    private void requireNoOtherRows(Gateways nodes, JsonNode mappings, Ids ids) {
+        Optional<String> other = nodes.throughAny(index -> OtherRows.findIn(new Table(index), mappings, ids));
+        if (other.isPresent()) {
+            String which = idField == null ? "that are not from this very file" : "whose id is not their " + idField;
             throw new IllegalStateException(
-                    "rows of %s are in %s already, from another file or an earlier edition of this one, so nothing was loaded. "
-                                    .formatted(sourceName(), name)
-                            + "To correct them, delete the index and load it anew; with --id, later editions can --replace their rows. "
-                            + "To have them twice, give --append");
+                    "%s has rows %s, such as the one with the id %s. %s may be new rows or a copy of those, so nothing was loaded. "
+                                    .formatted(name, which, other.get(), sourceName())
+                            + "To add its rows beside them, give --append. "
+                            + "If they are an earlier edition, delete the index and load it anew; with --id, later editions can --replace their rows");
         }
     }
 
@@ -194,17 +215,15 @@ public final class LoadCommand implements Callable<Integer> {
         return idField != null || options.anyIsGiven() ? Importer.OnClash.REJECT_IF_DIFFERENT : Importer.OnClash.SKIP;
     }
 
-    private Importer.Tally load(Gateways nodes, DataFile data, Ids ids, long lines) throws IOException {
-        var bar = new ProgressBar(lines);
+    private Importer.Tally load(Gateways nodes, DataFile data, Ids ids, Rehearsal rehearsal) throws IOException {
+        var bar = new ProgressBar(rehearsal.lines());
         try (Router router = new Router(nodes.nodes());
                 Rows rows = data.open(ids)) {
-            Importer.Tally tally = new Importer(
-                            router,
-                            name,
-                            onClash(),
-                            bad -> System.err.println("line " + bad.line() + ": " + bad.reason()))
-                    .run(rows, bar::show);
-            bar.show(lines);
+            var importer = new Importer(
+                    router, name, onClash(), bad -> System.err.println("line " + bad.line() + ": " + bad.reason()));
+            Importer.Tally tally =
+                    rehearsal.hasActions() ? importer.runInOrder(rows, bar::show) : importer.run(rows, bar::show);
+            bar.show(rehearsal.lines());
             nodes.upFirst(router).throughAny(RemoteIndex::refresh);
             return tally;
         }
@@ -215,10 +234,10 @@ public final class LoadCommand implements Callable<Integer> {
         if (types.isEmpty()) {
             throw new IOException("found no field to map");
         }
-        if (!proposal.unmapped().isEmpty()) {
+        if (propose && !proposal.unmapped().isEmpty()) {
             System.err.println("Kept in each source, but no columns: " + String.join(", ", proposal.unmapped()));
         }
-        return RemoteIndex.definition(Map.of("number_of_shards", shards), types);
+        return RemoteIndex.definition(Map.of("number_of_shards", shards.orElse(USUAL_SHARDS)), types);
     }
 
     private DataFile open(Optional<RemoteIndex.Description> index) throws IOException {

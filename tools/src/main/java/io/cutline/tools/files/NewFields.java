@@ -25,6 +25,10 @@ final class NewFields {
                 .toList();
     }
 
+    boolean areMapped() {
+        return isDynamic;
+    }
+
     static NewFields none() {
         return new NewFields(MissingNode.getInstance());
     }

@@ -15,7 +15,7 @@ record ParquetFile(Path path, List<String> columns, FileOptions options, Map<Str
         implements DataFile {
     @Override
     public Proposal propose() throws IOException {
-        return new Typed(this::open, options.types).propose();
+        return new Typed(this::open, options).propose();
     }
 
     @Override

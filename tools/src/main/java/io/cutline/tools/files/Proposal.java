@@ -4,11 +4,12 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
@@ -17,8 +18,8 @@ final class Proposal {
     /** A longer string is taken for prose, which is searched by its words and seldom joined on. */
     static final int LONGEST_KEYWORD = 256;
 
-    /** Later lines can only widen a type. One that fits none is refused, and does not cost the others their column. */
-    private static final int SAMPLE_LINES = 10_000;
+    /** An index has no more, and a file has many more only if its keys are data. */
+    private static final int MOST_FIELDS = 1_000;
 
     private static final int MOST_PLACES = 18;
     private static final BigDecimal MOST_UNITS = BigDecimal.valueOf(Long.MAX_VALUE);
@@ -34,52 +35,66 @@ final class Proposal {
     private static final int MOST_DEPTH = 8;
 
     private static final Set<String> STRINGS = Set.of("date", "date_nanos", "keyword", "text");
+    private static final Set<String> DATES = Set.of("date", "date_nanos");
     private static final Map<String, String> NARROWER =
             Map.of("double", "long", "text", "keyword", "date_nanos", "date", NESTED, EMPTY);
 
-    /** As text, these do not compare with each other, or with a query's literal, as what they stand for does. */
-    private static final Pattern MISORDERED =
-            Pattern.compile("-?(0|[1-9]\\d*)\\.\\d\\d|(?!\\d{4}-\\d\\d-\\d\\d [\\d:.]+$)" + ColumnSurvey.SOME_DATE);
+    private static final Pattern AMOUNT = Pattern.compile("-?(0|[1-9]\\d*)\\.\\d\\d");
+
+    /** As text, these are in the order of their times, and compare with a query's literal as those do. */
+    private static final Pattern ORDERED = Pattern.compile("\\d{4}-\\d\\d-\\d\\d [\\d:.]+");
 
     private final Map<String, String> declared;
     private final Map<String, String> chosen;
-    private final Map<String, Set<String>> seen = new LinkedHashMap<>();
+    private final Predicate<String> isLeftUnmapped;
+
+    /** For each field, the first value of each kind. */
+    private final Map<String, Map<String, Cell>> seen = new LinkedHashMap<>();
+
     private final Map<String, BigDecimal> largest = new HashMap<>();
     private final Map<String, Integer> places = new HashMap<>();
-    private final Map<String, Cell> firstMisordered = new HashMap<>();
-    private final Set<String> withWords = new HashSet<>();
+    private final Map<String, Lookalikes> misordered = new HashMap<>();
+    private final Map<String, Lookalikes> dates = new HashMap<>();
 
     /**
      * @param declared the types that the file gives, to which its rows may add
      * @param chosen those that the user gives
      */
-    Proposal(Map<String, String> declared, Map<String, String> chosen) {
+    Proposal(Map<String, String> declared, Map<String, String> chosen, Predicate<String> isLeftUnmapped) {
         this.declared = declared;
         this.chosen = chosen;
-        declared.keySet().forEach(name -> seen.put(name, new HashSet<>()));
+        this.isLeftUnmapped = isLeftUnmapped;
+        declared.keySet().stream()
+                .filter(isLeftUnmapped.negate())
+                .forEach(name -> seen.put(name, new LinkedHashMap<>()));
     }
 
-    void show(long line, JsonNode document) {
+    void show(long line, JsonNode document) throws Ambiguity {
         show(line, "", document);
     }
 
-    private void show(long line, String prefix, JsonNode object) {
+    private void show(long line, String prefix, JsonNode object) throws Ambiguity {
         for (var property : object.properties()) {
             String name = prefix + property.getKey();
             JsonNode value = property.getValue();
             if (value.isObject()) {
                 show(line, name + ".", value);
-            } else if (!value.isNull()
-                    && (line <= SAMPLE_LINES || seen.containsKey(name) || chosen.containsKey(name))) {
-                Set<String> kinds = seen.computeIfAbsent(name, _ -> new HashSet<>());
+            } else if (!value.isNull() && !isLeftUnmapped.test(name)) {
                 String kind = typeOf(value);
-                if (line <= SAMPLE_LINES || declared.containsKey(name) || kinds.contains(NARROWER.get(kind))) {
-                    kinds.add(kind);
+                seen.computeIfAbsent(name, _ -> new LinkedHashMap<>())
+                        .computeIfAbsent(
+                                kind, _ -> new Cell(line, name, value.isTextual() ? value.asText() : value.toString()));
+                if (seen.size() > MOST_FIELDS) {
+                    throw new Ambiguity(
+                            "with %s in line %d it has over %,d fields; give --unmapped with the object whose keys are data"
+                                    .formatted(name, line, MOST_FIELDS));
                 }
                 if (kind.equals(NESTED)) {
-                    value.forEach(element -> show(line, name + ".", element));
+                    for (JsonNode element : value) {
+                        show(line, name + ".", element);
+                    }
                 }
-                if (value.isTextual() && !declared.containsKey(name) && !withWords.contains(name)) {
+                if (value.isTextual() && !declared.containsKey(name)) {
                     showString(new Cell(line, name, value.asText()));
                 }
                 if (value.isNumber() && declared.getOrDefault(name, "").startsWith(RemoteIndex.DECIMAL)) {
@@ -95,14 +110,42 @@ final class Proposal {
     }
 
     private void showString(Cell cell) {
-        if (MISORDERED.matcher(cell.text()).matches() && !DateSpelling.isIso(cell.text())) {
-            firstMisordered.putIfAbsent(cell.column(), cell);
-        } else if (!cell.text().isEmpty()
-                && !ColumnSurvey.SOME_DATE.matcher(cell.text()).matches()
-                && DecimalMark.POINT.read(cell.text()).isEmpty()) {
-            withWords.add(cell.column());
-            firstMisordered.remove(cell.column());
+        String text = cell.text();
+        dates.computeIfAbsent(cell.column(), _ -> new Lookalikes(DateSpelling::isIso))
+                .add(cell);
+        boolean provesNothing = text.isEmpty()
+                || DateSpelling.isIso(text)
+                || ORDERED.matcher(text).matches()
+                || (DecimalMark.POINT.read(text).isPresent()
+                        && !AMOUNT.matcher(text).matches());
+        if (!provesNothing) {
+            misordered
+                    .computeIfAbsent(
+                            cell.column(),
+                            _ -> new Lookalikes(AMOUNT.asMatchPredicate().or(DateSpelling::mayBeDate)))
+                    .add(cell);
         }
+    }
+
+    /** What the user must settle before the field gets a type. */
+    private Optional<String> doubtAbout(String name) {
+        Map<String, Cell> kinds = seen.get(name);
+        String type = typeOfField(name);
+        Optional<Cell> word = Optional.ofNullable(kinds.get("keyword"));
+        if (type.equals("keyword")) {
+            return Optional.ofNullable(misordered.get(name))
+                    .flatMap(Lookalikes::first)
+                    .map(cell ->
+                            "%s, a string that may stand for an amount or a date; give %s, or double, or first create the index with that date's format"
+                                    .formatted(cell, cell.asText()))
+                    .or(() -> word.filter(cell -> dates.get(name).first().isPresent()
+                                    && !ORDERED.matcher(cell.text()).matches())
+                            .map(cell -> ColumnSurvey.missingOrText(cell, "among dates")
+                                    .getMessage()));
+        }
+        return word.filter(_ -> type.equals(UNMAPPED) && canBeField(name) && !kinds.containsKey(UNMAPPED))
+                .map(cell -> ColumnSurvey.missingOrText(cell, "among values of another kind")
+                                .getMessage() + " or --unmapped '" + name + "'");
     }
 
     /** Types by dotted name, in the order first seen. */
@@ -113,13 +156,8 @@ final class Proposal {
             }
         }
         List<String> doubts = seen.keySet().stream()
-                .filter(name -> firstMisordered.containsKey(name)
-                        && !chosen.containsKey(name)
-                        && typeOfField(name).equals("keyword"))
-                .map(firstMisordered::get)
-                .map(cell ->
-                        "%s, a string that may stand for an amount or a date; give %s, or double, or first create the index with that date's format"
-                                .formatted(cell, cell.asText()))
+                .filter(name -> !chosen.containsKey(name) && !declared.containsKey(name))
+                .flatMap(name -> doubtAbout(name).stream())
                 .toList();
         if (!doubts.isEmpty()) {
             throw new Ambiguity(String.join("\n", doubts));
@@ -155,12 +193,16 @@ final class Proposal {
     }
 
     private boolean isNested(String name) {
-        return widest(seen.get(name)).equals(NESTED);
+        return widest(seen.get(name).keySet()).equals(NESTED);
     }
 
     private String typeOfField(String name) {
         return canBeField(name)
-                ? chosen.getOrDefault(name, declared.containsKey(name) ? fitted(name) : widest(seen.get(name)))
+                ? chosen.getOrDefault(
+                        name,
+                        declared.containsKey(name)
+                                ? fitted(name)
+                                : widest(seen.get(name).keySet()))
                 : UNMAPPED;
     }
 
@@ -178,7 +220,7 @@ final class Proposal {
                     .findFirst()
                     .orElse("double");
         }
-        return seen.get(name).stream()
+        return seen.get(name).keySet().stream()
                 .filter(kind -> type.equals(NARROWER.get(kind)))
                 .findAny()
                 .orElse(type);
@@ -191,7 +233,7 @@ final class Proposal {
             return kinds.iterator().next();
         } else if (kinds.equals(Set.of("long", "double"))) {
             return "double";
-        } else if (kinds.equals(Set.of("date", "date_nanos"))) {
+        } else if (kinds.equals(DATES)) {
             return "date_nanos";
         } else if (STRINGS.containsAll(kinds)) {
             return kinds.contains("text") ? "text" : "keyword";

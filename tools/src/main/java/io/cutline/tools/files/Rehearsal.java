@@ -1,36 +1,25 @@
 package io.cutline.tools.files;
 
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 
 /**
  * A reading of a file to its end, before anything is changed.
  *
  * @param lines the line of its last row
- * @param sample some of its rows, from all over it. Wide ones are among them only if most are wide
- * @param probes those, many more, and the first and the last ones
+ * @param makesIds whether some row's id is made by the load, and not named by an action
+ * @param hasActions whether some row is an action that names its id, so that their order matters
  */
-record Rehearsal(long lines, List<String> sample, List<String> probes) {
-    static final int LONGEST_NARROW = 32 << 10;
-    private static final int SAMPLED = 20;
-    private static final int WIDE_SAMPLED = 10;
-    private static final int PROBES = 500;
-
+record Rehearsal(long lines, boolean makesIds, boolean hasActions) {
     /** @param replacing whether a row is to replace the document that has its id, so that no two rows may share one */
-    static Rehearsal of(DataFile file, Ids ids, boolean replacing, Digits digits) throws IOException {
-        Lottery<String> sample = new Lottery<>(SAMPLED);
-        Lottery<String> more = new Lottery<>(PROBES);
-        Lottery<String> wide = new Lottery<>(WIDE_SAMPLED);
-        long wideRows = 0;
-        List<String> ends = new ArrayList<>();
+    static Rehearsal of(DataFile file, Ids ids, boolean replacing, Digits digits, MissingColumns missing)
+            throws IOException {
+        long actions = 0;
         LongStream.Builder idHashes = LongStream.builder();
         long last = 0;
         long good = 0;
@@ -44,18 +33,12 @@ record Rehearsal(long lines, List<String> sample, List<String> probes) {
                         firstFault = bad++ == 0 ? "line " + line + ": " + reason : firstFault;
                     case Row.Document document -> {
                         good++;
-                        digits.see(document);
-                        if (document.source().length() <= LONGEST_NARROW) {
-                            sample.offer(document.source());
-                            more.offer(document.source());
-                            ends.add(document.source());
-                            if (ends.size() > 2 * SAMPLED) {
-                                ends.remove(SAMPLED);
-                            }
-                        } else {
-                            wideRows++;
-                            wide.offer(document.source());
-                        }
+                        actions += document.action().isPresent() ? 1 : 0;
+                        Leaves.forEach(document.source(), (name, token, text) -> {
+                            var cell = new Cell(document.line(), name, text);
+                            digits.see(cell, token);
+                            missing.see(cell);
+                        });
                         if (replacing) {
                             idHashes.add(Sha256.brief(document.id()));
                         }
@@ -66,13 +49,10 @@ record Rehearsal(long lines, List<String> sample, List<String> probes) {
         if (bad > good) {
             throw new IOException("%,d of its %,d rows are bad, from %s".formatted(bad, bad + good, firstFault));
         }
+        missing.requireNone();
         digits.requireAllKept();
         requireDistinctIds(file, ids, idHashes.build().sorted().toArray());
-        List<String> sampled = 2 * wideRows > good ? wide.kept() : sample.kept();
-        return new Rehearsal(
-                last,
-                sampled,
-                Stream.of(sampled, more.kept(), ends).flatMap(List::stream).toList());
+        return new Rehearsal(last, good > actions, actions > 0);
     }
 
     /** Only the ids whose hashes repeat are ever in memory. */

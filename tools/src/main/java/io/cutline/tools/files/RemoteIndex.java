@@ -18,6 +18,9 @@ record RemoteIndex(RestClient rest, String name) {
     /** With a number of decimal places after it, this stands for the {@code scaled_float} that keeps so many. */
     static final String DECIMAL = "decimal:";
 
+    /** After a type, this stands for an array of it. */
+    private static final String ARRAY = "[]";
+
     private static final int NOT_FOUND = 404;
 
     /** @param types by dotted name, with the sub-fields */
@@ -74,7 +77,8 @@ record RemoteIndex(RestClient rest, String name) {
 
     /** What a mapping calls a type. */
     static String inMapping(String type) {
-        return type.matches(DECIMAL + "\\d\\d?") ? "scaled_float" : type;
+        String element = type.replace(ARRAY, "");
+        return element.matches(DECIMAL + "\\d\\d?") ? "scaled_float" : element;
     }
 
     static ObjectNode mapping(Map<String, String> types) {
@@ -82,9 +86,13 @@ record RemoteIndex(RestClient rest, String name) {
         ObjectNode properties = mapping.putObject("properties");
         types.forEach((field, type) -> {
             ObjectNode definition = properties.putObject(field).put("type", inMapping(type));
-            if (!inMapping(type).equals(type)) {
+            String element = type.replace(ARRAY, "");
+            if (!element.equals(type)) {
+                definition.putObject("meta").put("array", "true");
+            }
+            if (!inMapping(type).equals(element)) {
                 definition.put(
-                        "scaling_factor", BigInteger.TEN.pow(Integer.parseInt(type.substring(DECIMAL.length()))));
+                        "scaling_factor", BigInteger.TEN.pow(Integer.parseInt(element.substring(DECIMAL.length()))));
             }
         });
         return mapping;

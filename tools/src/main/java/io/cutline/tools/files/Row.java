@@ -1,5 +1,6 @@
 package io.cutline.tools.files;
 
+import java.util.Optional;
 import java.util.OptionalLong;
 
 /** What a file holds at one place. */
@@ -10,13 +11,19 @@ sealed interface Row {
     /**
      * @param source a JSON object on one line
      * @param version the one that it has in the index that it is copied from
+     * @param action that of a bulk, which names the id and is sent as it is
      */
-    record Document(long line, String id, String source, OptionalLong version) implements Row {
+    record Document(long line, String id, String source, OptionalLong version, Optional<BulkAction> action)
+            implements Row {
         /** The source of a tombstone. */
         static final String DELETED = "";
 
         Document(long line, String id, String source) {
             this(line, id, source, OptionalLong.empty());
+        }
+
+        Document(long line, String id, String source, OptionalLong version) {
+            this(line, id, source, version, Optional.empty());
         }
 
         boolean isDeleted() {

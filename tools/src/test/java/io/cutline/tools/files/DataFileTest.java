@@ -32,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
@@ -118,7 +119,118 @@ class DataFileTest {
     @ParameterizedTest
     @MethodSource("clear")
     void whatAFileShowsIsNotAsked(String text, String expected) throws IOException {
-        assertThat(read(text, "")).isEqualTo(expected);
+        assertThat(read(text, "--header")).isEqualTo(expected);
+    }
+
+    /** Every column is text, or has a name that is a number too, or that stands for no value. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "Name\nRank\n",
+                "First Name,City\nAda,Paris\n",
+                "a,b\nc,d\n",
+                "root,admin\nu1,a@example.com\n",
+                "Bo,2023\nAl,2024\n",
+                "Bo,NULL\nAl,5\n",
+                ",Bo\n5,Al\n",
+                "Bo,Rome\n"
+            })
+    void aFirstRowThatFitsEveryTypeIsAskedAboutWhateverItsWords(String text) throws IOException {
+        assertThatIOException().isThrownBy(() -> read(text, "")).withMessageContainingAll("--header", "--columns");
+        assertThat(read(text, "--header")).doesNotContain("Rejected");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"v,w\na,1\n", "Aurora,Kiel\na,true\n", "v,w,2023\na,2024-01-31,5\n"})
+    void aFirstRowThatFitsNotIsTheHeader(String text) throws IOException {
+        assertThat(read(text, "")).isEqualTo(read(text, "--header"));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+                    Jan 26, 2024 @ 10:00:00.000             | MMM d, yyyy '@' HH:mm:ss.SSS
+                    Fri, 26 Jan 2024 10:00:00 GMT           | EEE, dd MMM yyyy HH:mm:ss zzz
+                    26/Jan/2024:11:00:00 +0100              | dd/MMM/yyyy:HH:mm:ss Z
+                    Fri Jan 26 10:00:00 2024                | EEE MMM d HH:mm:ss yyyy
+                    Fri Jan 26 2024 11:00:00 GMT+0100       | EEE MMM d yyyy HH:mm:ss 'GMT'Z
+                    January 26th, 2024 at 10:00             | MMMM d'th', yyyy 'at' HH:mm
+                    10:00 26.01.24                          | HH:mm dd.MM.yy
+                    20240126T100000Z                        | yyyyMMdd'T'HHmmssX
+                    Freitag, 26. Januar 2024                |
+                    [26/Jan/2024:11:00:00 +0100]            |
+                    Jan 26 10:00:00                         |
+                    Jan-24                                  |
+                    """)
+    void aDateInAnySpellingIsNotLeftAsTextUnasked(String date, String pattern) throws IOException {
+        for (String more : List.of("", "-,2\n")) {
+            assertThatIOException()
+                    .isThrownBy(() -> read("v,n\n\"" + date + "\",1\n" + more, ""))
+                    .withMessageContaining("--date-format");
+        }
+        assertThatIOException()
+                .isThrownBy(() -> read("{\"v\":\"" + date + "\"}\n{\"v\":\"-\"}", ""))
+                .withMessageContaining("an amount or a date");
+        if (pattern != null) {
+            byte[] file = ("v,n\n\"" + date + "\",1\n").getBytes(StandardCharsets.UTF_8);
+            assertThat(read(file, List.of("--date-format", pattern), Optional.empty()))
+                    .isEqualTo("{v=date, n=long} {'v':'2024-01-26T10:00:00Z','n':1}");
+        }
+    }
+
+    static Stream<Arguments> json() {
+        return Stream.of(
+                arguments(
+                        "{'v':1.50}|{'v':'n/a'}",
+                        "line 2 has \"n/a\"",
+                        "--null n/a",
+                        "{v=double} {'v':1.50} {'v':null}"),
+                arguments(
+                        "[{'v':1.50},{'v':'n/a'}]",
+                        "line 2 has \"n/a\"",
+                        "--null n/a",
+                        "{v=double} {'v':1.50} {'v':null}"),
+                arguments("{'v':1}|".repeat(11_000) + "{'v':'n/a'}", "line 11001", "--null n/a", "{v=long}"),
+                arguments("{'v':'2024-01-31'}|{'v':'-'}", "among dates", "--null -", "{v=date}"),
+                arguments("{'v':'19.99'}|{'v':'n/a'}", "line 1", "--type v=keyword", "{v=keyword}"),
+                arguments("{'n':1,'v':['a']}", "in no column", "--unmapped v", "{n=long} {"),
+                arguments("{'n':1,'v':['a']}", "in no column", "--type v=keyword[]", "v=keyword[]"),
+                arguments("{'n':1,'v':2}|{'v':{'w':3}}", "'v,v.w'", "--unmapped *", "{n=long} {"),
+                arguments("{'n':1}|{'index':{}}", "line 2 is the action", "--no-actions", "{'index':{}}"),
+                arguments("{'index':{}}|{'n':1}|{'n':2}", "line 3 is no action", "--no-actions", "{'index':{}}"),
+                arguments(
+                        "{'update':{'version':1}}|{'update':{'version':2}}",
+                        "no document",
+                        "--no-actions",
+                        "update.version=long"));
+    }
+
+    @ParameterizedTest(name = "{1}")
+    @MethodSource("json")
+    void noValueOfJsonLosesItsColumnUnasked(String lines, String cause, String option, String settled)
+            throws IOException {
+        anAmbiguityIsNamedWithTheOptionThatSettlesIt(json(lines), cause, option, settled);
+    }
+
+    @Test
+    void theActionsOfABulkAreNoDocuments() throws IOException {
+        assertThat(read(
+                        json(
+                                "{'index':{'_index':'a'}}|{'n':1}|{'update':{'_id':7}}|{'doc':{'v':0.5}}|{'delete':{'_id':'7'}}"),
+                        ""))
+                .isEqualTo("{n=long, v=double} {'n':1} {'v':0.5} ");
+        assertThat(read(json("[{'create':{}},{'n':1}]"), "")).isEqualTo("{n=long} {'n':1}");
+        assertThatIOException()
+                .isThrownBy(() -> read(json("{'index':{'_index':'a'}}|{'n':1}|{'index':{'_index':'b'}}|{'n':2}"), ""))
+                .withMessageContaining("split the file");
+    }
+
+    @Test
+    void anOptionThatWouldDoNothingIsRefused() {
+        assertThatIOException().isThrownBy(() -> read("{\"n\":1}", "--skip 1")).withMessageContaining("do not apply");
+    }
+
+    private static String json(String lines) {
+        return lines.replace('\'', '"').replace('|', '\n');
     }
 
     static Stream<Arguments> ambiguous() {
@@ -206,7 +318,8 @@ class DataFileTest {
     void anAmbiguityIsNamedWithTheOptionThatSettlesIt(String text, String cause, String option, String settled)
             throws IOException {
         assertThatIOException().isThrownBy(() -> read(text, "")).withMessageContainingAll(cause, option.split(" ")[0]);
-        assertThat(read(text, option)).contains(settled);
+        assertThat(read(text, option.equals("--header") ? option : option + " --header"))
+                .contains(settled);
     }
 
     @Test
@@ -227,12 +340,11 @@ class DataFileTest {
                 .containsExactly("keyword", "long");
     }
 
-    /** These are a day, a version and a first row. Only their names could tell, and those say otherwise. */
+    /** They might have been meant as a day and a version. The column has what the file has, as after PostgreSQL's COPY. */
     @Test
-    void expectedToFailAMisleadingNameIsDoubted() throws IOException {
-        assertThat(read("amount\n45297\n", "")).startsWith("{amount=long}");
-        assertThat(read("price\n1.10\n", "")).startsWith("{price=double}");
-        assertThat(read("Name\nRank\n", "")).endsWith("{'Name':'Rank'}");
+    void aNumberUnderTheNameOfOneIsThatNumber() throws IOException {
+        assertThat(read("amount\n45297\n", "")).isEqualTo("{amount=long} {'amount':45297}");
+        assertThat(read("price\n1.10\n", "")).isEqualTo("{price=double} {'price':1.10}");
     }
 
     @Test
@@ -240,8 +352,8 @@ class DataFileTest {
         assertThat(read("v,w\n" + "100,80331\n".repeat(11_000) + "19.99,01067\n", ""))
                 .startsWith("{v=double, w=keyword}")
                 .endsWith("{'v':19.99,'w':'01067'}");
-        assertThat(read("{\"v\":100}\n".repeat(11_000) + "{\"v\":19.99}\n{\"v\":[]}", ""))
-                .startsWith("{v=double}");
+        assertThat(read("{\"v\":100}\n".repeat(11_000) + "{\"v\":19.99}\n{\"late\":true}", ""))
+                .startsWith("{v=double, late=boolean}");
     }
 
     @Test
@@ -262,9 +374,10 @@ class DataFileTest {
     void otherEncodingsAreNamedByTheUser() throws IOException {
         byte[] bytes = "v\nMüller €\n".getBytes(Charset.forName("windows-1252"));
         assertThatIOException()
-                .isThrownBy(() -> read(bytes, "", Optional.empty()))
+                .isThrownBy(() -> read(bytes, "--header", Optional.empty()))
                 .withMessageContaining("--encoding");
-        assertThat(read(bytes, "--encoding windows-1252", Optional.empty())).endsWith("{'v':'Müller €'}");
+        assertThat(read(bytes, "--encoding windows-1252 --header", Optional.empty()))
+                .endsWith("{'v':'Müller €'}");
     }
 
     @Test
@@ -426,10 +539,13 @@ class DataFileTest {
         return read(text.getBytes(StandardCharsets.UTF_8), option, Optional.empty());
     }
 
-    /** The types, and then each row. */
     private String read(byte[] bytes, String option, Optional<Map<String, String>> mapped) throws IOException {
-        FileOptions options =
-                CommandLine.populateCommand(new FileOptions(), option.isEmpty() ? new String[0] : option.split(" "));
+        return read(bytes, option.isEmpty() ? List.of() : List.of(option.split(" ")), mapped);
+    }
+
+    /** The types, and then each row. */
+    private String read(byte[] bytes, List<String> words, Optional<Map<String, String>> mapped) throws IOException {
+        FileOptions options = CommandLine.populateCommand(new FileOptions(), words.toArray(String[]::new));
         DataFile file = DataFile.of(
                 Files.write(dir.resolve("file"), bytes),
                 "-",
@@ -437,11 +553,13 @@ class DataFileTest {
                 mapped.map(known -> new DataFile.Index(known, false)));
         Ids ids = new Ids.ByLine("");
         Map<String, String> types = file.propose().types();
+        var fields = RemoteIndex.fieldsOf(RemoteIndex.mapping(types));
         Rehearsal.of(
                 file,
                 ids,
                 false,
-                new Digits(RemoteIndex.fieldsOf(RemoteIndex.mapping(types)), NewFields.none(), options::mayRound));
+                new Digits(fields, NewFields.none(), options::mayRound),
+                new MissingColumns(fields, options::mayLackColumn));
         var seen = new StringJoiner(" ").add(types.toString());
         try (Rows rows = file.open(ids)) {
             for (var row = rows.next(); row.isPresent(); row = rows.next()) {
