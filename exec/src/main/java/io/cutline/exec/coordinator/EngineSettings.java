@@ -1,5 +1,7 @@
 package io.cutline.exec.coordinator;
 
+import java.util.List;
+import io.cutline.plan.physical.JoinMethod;
 import io.cutline.core.knob.Knob;
 import io.cutline.core.settings.NodeSetting;
 import io.cutline.exec.exchange.Branching;
@@ -14,6 +16,7 @@ import io.cutline.exec.task.ScanRequest;
  * @param cores {@code cutline.cores}: how many of the machine's its scans should use
  * @param pageBytes about how much a worker gathers before it replies
  * @param taskRows {@code cutline.task_rows}: a join's build side is divided among nodes in shares of at least this many
+ * @param joinMethods those to try, in order. Only tests leave any out
  */
 public record EngineSettings(
         long queryMemoryBytes,
@@ -23,7 +26,8 @@ public record EngineSettings(
         Spill.Limits spill,
         long taskRows,
         Branching branching,
-        KeyNumbering numbering) {
+        KeyNumbering numbering,
+        List<JoinMethod> joinMethods) {
     private static final Knob MOST_PAGE_BYTES = new Knob("page.bytes", 8 << 20, 512);
 
     /** With the usual limits on spilling, sharing and branching. */
@@ -39,27 +43,31 @@ public record EngineSettings(
                         NodeSetting.SPILL_LEAVES_FREE.value()),
                 NodeSetting.TASK_ROWS.value(),
                 Branching.fromSystem(),
-                KeyNumbering.inForce());
+                KeyNumbering.inForce(), JoinMethod.inOrder());
     }
 
     public EngineSettings with(Spill.Limits other) {
         return new EngineSettings(
-                queryMemoryBytes, nodeMemoryBytes, cores, pageBytes, other, taskRows, branching, numbering);
+                queryMemoryBytes, nodeMemoryBytes, cores, pageBytes, other, taskRows, branching, numbering, joinMethods);
     }
 
     public EngineSettings withTaskRows(long other) {
         return new EngineSettings(
-                queryMemoryBytes, nodeMemoryBytes, cores, pageBytes, spill, other, branching, numbering);
+                queryMemoryBytes, nodeMemoryBytes, cores, pageBytes, spill, other, branching, numbering, joinMethods);
     }
 
     public EngineSettings with(Branching other) {
         return new EngineSettings(
-                queryMemoryBytes, nodeMemoryBytes, cores, pageBytes, spill, taskRows, other, numbering);
+                queryMemoryBytes, nodeMemoryBytes, cores, pageBytes, spill, taskRows, other, numbering, joinMethods);
     }
 
     public EngineSettings with(KeyNumbering other) {
         return new EngineSettings(
-                queryMemoryBytes, nodeMemoryBytes, cores, pageBytes, spill, taskRows, branching, other);
+                queryMemoryBytes, nodeMemoryBytes, cores, pageBytes, spill, taskRows, branching, other, joinMethods);
+    }
+
+    public EngineSettings withJoinMethods(List<JoinMethod> other) {
+        return new EngineSettings(queryMemoryBytes, nodeMemoryBytes, cores, pageBytes, spill, taskRows, branching, numbering, other);
     }
 
     /** With no more memory for a query than this. */
@@ -74,7 +82,7 @@ public record EngineSettings(
                 lower,
                 taskRows,
                 branching,
-                numbering);
+                numbering, joinMethods);
     }
 
     /** As this node's settings say. */

@@ -59,23 +59,17 @@ record LocatedScan(
                         .anyMatch(key -> scans.coordinator().locator().knows(scans.originOf(scan, key)));
     }
 
-    /** Gives the sink all the pipeline's rows, finishes it and says so. Or else it gives it nothing. */
-    boolean answer(Context outer, Sink out) {
+    /** Asks for the keys' numbers. Empty if no join index has them. */
+    Optional<JoinStrategy> locate() {
         var scan = (Pipeline.Scan) pipeline.source();
         Origin origin = scans.originOf(scan, scan.spec().columns().get(key.column()));
-        return locate(new Locator.Question(origin, values))
-                .flatMap(located -> {
-                    NumberedScans numbered = new NumberedScans(scans);
-                    return numbered.attempt(outer, out, (context, tentative) -> {
-                        Members found = fetch(numbered, origin, located.reply().sets(), context);
-                        locator.notice(origin, located, Lists.map(found.sets(), NumberSet::extent));
-                        Sink sink = context.open(pipeline.steps(), tentative);
-                        context.emit(found.values(), sink);
-                        sink.finish();
-                        return true;
-                    });
-                })
-                .isPresent();
+        return locate(new Locator.Question(origin, values)).map(located -> JoinOffers.certain(attempt -> {
+            Members found = fetch(attempt.numbered(), origin, located.reply().sets(), attempt.context());
+            locator.notice(origin, located, Lists.map(found.sets(), NumberSet::extent));
+            Sink sink = attempt.context().open(pipeline.steps(), attempt.out());
+            attempt.context().emit(found.values(), sink);
+            sink.finish();
+        }));
     }
 
     private Optional<RemoteWork.Answer<Locator.Answer>> locate(Locator.Question question) {

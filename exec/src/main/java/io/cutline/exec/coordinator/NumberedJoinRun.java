@@ -60,39 +60,17 @@ final class NumberedJoinRun {
 
     /** @param pipeline the one that the join was made from */
     NumberedJoinRun(
-            NumberedJoin join, Pipeline pipeline, PhysicalPlan plan, Scans scans, PipelineRunner.Observer observer) {
+            NumberedJoin join, Pipeline pipeline, PhysicalPlan plan, NumberedScans numbered, PipelineRunner.Observer observer) {
         this.join = join;
         this.pipeline = pipeline;
         this.plan = plan;
-        this.scans = scans;
+        this.numbered = numbered;
         this.observer = observer;
-        numbered = new NumberedScans(scans);
+        scans = numbered.scans();
     }
 
-    /** Gives the sink all the pipeline's rows, finishes it and says so. Or else it gives it nothing. */
-    boolean answer(Context outer, Sink out) {
-        return attempt(outer, out, (context, sink) -> {
-                    selectAndRun(context, sink);
-                    return true;
-                })
-                .isPresent();
-    }
-
-    /** All the pipeline's rows, or empty if a node declines. Each try fills a table of its own, so the steps need not hold rows back. */
-    Optional<HashBuilder> collect(List<Type> types, Context outer) {
-        return attempt(outer, _ -> true, (context, _) -> {
-            HashBuilder rows = new HashBuilder(types, List.of(), outer);
-            try {
-                selectAndRun(context, rows);
-                return rows;
-            } catch (RuntimeException e) {
-                rows.close();
-                throw e;
-            }
-        });
-    }
-
-    private void selectAndRun(Context context, Sink out) {
+    /** Gives the sink all the pipeline's rows, and finishes it. */
+    void answer(Context context, Sink out) {
         run(
                 sieve().isPresent() ? List.of(selectDriver(numbered, observer, context)) : selectAll(context),
                 context,
@@ -104,26 +82,10 @@ final class NumberedJoinRun {
      *
      * @param selected is run whenever it has its members
      */
-    boolean answerAsPart(Optional<EarlySelection> early, Runnable selected, Context outer, Sink out) {
-        // A further try needs newer members than those that were declined.
-        Iterator<EarlySelection> unused = early.stream().iterator();
-        return attempt(outer, out, (context, sink) -> {
-                    Members members = unused.hasNext()
-                            ? unused.next().take()
-                            : selectDriver(numbered, PipelineRunner.Observer.NONE, context);
-                    selected.run();
-                    run(List.of(members), context, sink);
-                    return true;
-                })
-                .isPresent();
-    }
-
-    <T> Optional<T> attempt(Context outer, Sink out, BiFunction<Context, Sink, T> work) {
-        Optional<T> result = numbered.attempt(outer, out, work);
-        if (result.isEmpty()) {
-            observer.declined();
-        }
-        return result;
+    void answerAsPart(Optional<EarlySelection> early, Runnable selected, Context context, Sink out) {
+        Members members = early.map(EarlySelection::take).orElseGet(() -> selectDriver(numbered, PipelineRunner.Observer.NONE, context));
+        selected.run();
+        run(List.of(members), context, out);
     }
 
     NumberedSide driver() {
@@ -169,7 +131,7 @@ final class NumberedJoinRun {
         Members all = select(sieve.get().sides().getFirst(), through, context);
         report(driver(), all, told);
         var sifting = new NumberedJoinRun(
-                sieve.get(), new Pipeline(sieve.get().scan(), List.of()), plan, through.scans(), observer);
+                sieve.get(), new Pipeline(sieve.get().scan(), List.of()), plan, new NumberedScans(through.scans()), observer);
         int[] places = BitSet.valueOf(sifting.matched(all, context)).stream().toArray();
         Pipeline.Scan origin = wholeOriginOf(driver());
         return through.fetch(origin, driver().key(), all.numbersAt(places), new Pipeline(origin, List.of()), context);

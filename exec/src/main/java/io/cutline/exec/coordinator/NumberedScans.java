@@ -25,14 +25,6 @@ import java.util.function.Consumer;
 
 /** The scans by numbers that one pipeline tries. If a node declines one, none of them counts, and the pipeline goes by its keys. */
 final class NumberedScans {
-    private static final long FIRST_PAUSE_MILLIS = 50;
-
-    /** The pauses come to about a thirtieth of what a join by text has taken on so many documents. */
-    private static final Knob DOCUMENTS_PER_PAUSED_MILLI = new Knob("documents_per_paused_milli", 150_000, 1);
-
-    /** And to no more than this share of what the query may wait for a build. */
-    private static final int PATIENCE_PER_PAUSES = 2;
-
     private final Scans scans;
     private final List<ScanReport> reports = new CopyOnWriteArrayList<>();
 
@@ -49,36 +41,9 @@ final class NumberedScans {
         this.scans = scans;
     }
 
-    /**
-     * Runs some work, with an account of its own. Empty if a node declined. Many declines pass within a moment, so it tries again
-     * for a small part of the time that the keys themselves would take.
-     *
-     * @param work gives its rows only to the sink that it is handed. A decline after the first fails the query
-     */
-    <T> Optional<T> attempt(Context outer, Sink out, BiFunction<Context, Sink, T> work) {
-        Tentative sink = new Tentative(out);
-        for (long pauseMillis = FIRST_PAUSE_MILLIS; ; pauseMillis *= 2) {
-            Context context = outer.part();
-            try (Memory _ = context.memory()) {
-                T result = work.apply(context, sink);
-                scans.coordinator().counters().byNumbers().increment();
-                scans.coordinator().tries().noteServed(scans.query().plan());
-                return Optional.of(result);
-            } catch (Declined e) {
-                sink.giveUp(e.getMessage());
-                reports.forEach(ScanReport::decline);
-                if (pauseMillis * DOCUMENTS_PER_PAUSED_MILLI.value() > scans.mostDocumentsOfAWorker()
-                        || 2 * pauseMillis > scans.query().patienceMillis() / PATIENCE_PER_PAUSES) {
-                    scans.coordinator().counters().declined().increment();
-                    if (pauseMillis == FIRST_PAUSE_MILLIS && !scans.isForced()) {
-                        scans.coordinator().tries().noteDeclined(scans.query().plan());
-                    }
-                    scans.note("A join went by its keys and not by numbers, since " + e.getMessage());
-                    return Optional.empty();
-                }
-            }
-            scans.pause(pauseMillis);
-        }
+    /** None of its scans so far counts. */
+    void markDeclined() {
+        reports.forEach(ScanReport::decline);
     }
 
     Scans scans() {

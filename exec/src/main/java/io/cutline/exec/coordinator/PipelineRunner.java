@@ -1,5 +1,7 @@
 package io.cutline.exec.coordinator;
 
+import java.util.function.Predicate;
+import io.cutline.plan.physical.JoinMethod;
 import io.cutline.core.data.Batch;
 import io.cutline.core.memory.Memory;
 import io.cutline.exec.operator.ApplyOperator;
@@ -130,18 +132,47 @@ final class PipelineRunner {
     }
 
     void run(Pipeline pipeline, Scans.Reader reader, Sink out) {
+        run(pipeline, reader, _ -> true, out);
+    }
+
+    /** Gives the sink all the pipeline's rows by the first of these methods that can, and finishes it. */
+    void run(Pipeline pipeline, Scans.Reader reader, Predicate<JoinMethod> methods, Sink out) {
         List<Step> steps = pipeline.steps();
         // Tasks, top groups and a second thread would not wait to see whether their rows are wanted, and might fail on
         // them.
         int firstGate = (int) steps.stream().takeWhile(step -> !isGate(step)).count();
-        if (!endsAtEmptyJoin(steps.subList(firstGate, steps.size()), out)) {
-            runInBestWay(pipeline, reader, out);
+        Optional<List<Step>> shut = stepsFromEmptyJoin(steps.subList(firstGate, steps.size()));
+        if (shut.isPresent()) {
+            context.open(shut.get(), out).finish();
+        } else {
+            JoinOffers offers = new JoinOffers(this, pipeline, reader);
+            new JoinDriver(scans).run(method -> methods.test(method) ? offers.of(method) : Optional.empty(), observer, context, out);
         }
         freeTablesOf(steps);
     }
 
+    PhysicalPlan plan() {
+        return physicalPlan;
+    }
+
+    Scans scans() {
+        return scans;
+    }
+
+    JoinTasks tasks() {
+        return tasks;
+    }
+
+    Context context() {
+        return context;
+    }
+
+    Observer observer() {
+        return observer;
+    }
+
     /** A table that was not filled may have gone by numbers, or been tried so, and that fills those that it joins. */
-    private void freeTablesOf(List<Step> steps) {
+    void freeTablesOf(List<Step> steps) {
         for (Step step : steps) {
             if (step instanceof Step.Probe probe) {
                 if (filled.containsKey(probe.table())) {
@@ -160,103 +191,6 @@ final class PipelineRunner {
                 && probe.keys().isEmpty();
     }
 
-    private void runInBestWay(Pipeline pipeline, Scans.Reader reader, Sink out) {
-        Optional<TopGroups> top = TopGroups.of(physicalPlan, pipeline, scans.isForced());
-        if (Tentative.answers(out, sink -> answersByNumbers(pipeline, top, sink))) {
-            return;
-        }
-        if (top.isEmpty()) {
-            tasks.divide(physicalPlan, pipeline)
-                    .ifPresentOrElse(
-                            partitionedJoin -> runDivided(partitionedJoin, out), () -> runWhole(pipeline, reader, out));
-        } else if (!Tentative.answers(out, sink -> top.get().answer(scans, context, sink))) {
-            runWhole(pipeline, reader, out);
-        }
-    }
-
-    /** Gives the sink all the pipeline's rows from a join index, finishes it and says so. Or else it gives it nothing. */
-    private boolean answersByNumbers(Pipeline pipeline, Optional<TopGroups> top, Sink out) {
-        Optional<NumberedJoin> join = scans.numbered(physicalPlan, pipeline);
-        if (join.isEmpty()) {
-            return false;
-        }
-        Optional<PartitionedJoin> large = PartitionedJoin.of(physicalPlan, pipeline, 2 * tasks.rowsEach())
-                .filter(divided -> join.get().streams()
-                        && divided.isResumable()
-                        && divided.table() == join.get().sides().getFirst().table());
-        if (large.isPresent()) {
-            return answersInParts(large.get(), out);
-        }
-        Optional<Pipeline> sorted = top.map(TopGroups::untilSorted);
-        Optional<NumberedJoinRun> bounded =
-                sorted.flatMap(first -> scans.numbered(physicalPlan, first).map(numbered -> runOf(numbered, first)));
-        Optional<Boolean> proved =
-                bounded.isPresent() ? top.orElseThrow().answer(bounded.get(), scans, context, out) : Optional.of(false);
-        return proved.isPresent()
-                && (proved.get() || runOf(join.get(), pipeline).answer(context, out));
-    }
-
-    /** An export takes a few of its origin's shards at a time, so that it starts at once and holds only their values, and the next few's. */
-    private boolean answersInParts(PartitionedJoin join, Sink out) {
-        int shards = scans.shardsOf(join.scan().index());
-        int count = (int) Math.min(shards, join.rows() / (double) tasks.rowsEach());
-        Sink merge = context.open(join.merge(), out);
-        Branch results = new Branch(merge);
-        List<Part> parts = IntStream.range(0, count)
-                .mapToObj(part -> new Pipeline.Shards(shards * part / count, shards * (part + 1) / count))
-                .map(some -> pipelinesOf(join.task(some, Optional.empty())).new Part())
-                .toList();
-        try {
-            for (int part = 0; part < count && results.wanted(); part++) {
-                Runnable selectNext = part + 1 < count ? parts.get(part + 1)::selectEarly : () -> {};
-                if (parts.get(part).answersByNumbers(selectNext, results)) {
-                    continue;
-                } else if (part == 0) {
-                    return false;
-                }
-                parts.get(part).answerByKeys(results);
-            }
-        } finally {
-            parts.forEach(Part::dropSelection);
-        }
-        merge.finish();
-        return true;
-    }
-
-    /** This runner's plan, as one part of an export. */
-    private final class Part {
-        private final Pipeline pipeline = physicalPlan.answer();
-        private final Optional<NumberedJoinRun> run = scans.numbered(physicalPlan, pipeline)
-                .filter(join -> join.sides().getFirst().origin().extent().isPresent())
-                .map(join -> runOf(join, pipeline));
-        private Optional<EarlySelection> early = Optional.empty();
-
-        void selectEarly() {
-            early = early.or(() -> run.flatMap(NumberedJoinRun::selectEarly));
-        }
-
-        boolean answersByNumbers(Runnable selected, Sink out) {
-            boolean answered = run.isPresent() && run.get().answerAsPart(early, selected, context, out);
-            dropSelection();
-            freeTablesOf(pipeline.steps());
-            return answered;
-        }
-
-        void answerByKeys(Sink out) {
-            runWhole(pipeline, Scans.Reader.PLAIN, out);
-            freeTablesOf(pipeline.steps());
-        }
-
-        void dropSelection() {
-            early.ifPresent(EarlySelection::close);
-            early = Optional.empty();
-        }
-    }
-
-    private NumberedJoinRun runOf(NumberedJoin join, Pipeline pipeline) {
-        return new NumberedJoinRun(join, pipeline, physicalPlan, scans, observer);
-    }
-
     /** Runs a pipeline with these rows as one of its tables. */
     void runWith(int table, HashBuilder rows, Pipeline pipeline, Sink out) {
         // What is filled meanwhile holds only for these rows, so no other plan may take it over.
@@ -268,33 +202,15 @@ final class PipelineRunner {
         filled.remove(table);
     }
 
-    private void runDivided(PartitionedJoin partitionedJoin, Sink out) {
-        Sink merge = context.open(partitionedJoin.merge(), out);
-        Branch results = new Branch(merge);
-        tasks.run(partitionedJoin, context, results, task -> pipelinesOf(task).run(task.answer(), results));
-        merge.finish();
-    }
-
-    private PipelineRunner pipelinesOf(PhysicalPlan other) {
+    PipelineRunner pipelinesOf(PhysicalPlan other) {
         return new PipelineRunner(
                 other, scans, tasks, context.memory(), context.spill().orElseThrow(), context.checkpoint());
     }
 
-    private void runWhole(Pipeline pipeline, Scans.Reader reader, Sink out) {
+    /** The method that can run any pipeline. */
+    void runByKeys(Pipeline pipeline, Scans.Reader reader, Sink out) {
         List<Step> steps = pipeline.steps();
-        fillSideBySide(steps);
-        if (endsAtEmptyJoin(steps, out)) {
-            return;
-        }
-        Optional<DeepOffset> deep = DeepOffset.of(pipeline, scans.isForced());
-        if (deep.isPresent()) {
-            deep.get().run(scans, context, reader, out);
-        } else if (pipeline.source() instanceof Pipeline.Scan scan) {
-            if (scans.located(pipeline, context)
-                    .filter(located -> located.answer(context, out))
-                    .isPresent()) {
-                return;
-            }
+        if (pipeline.source() instanceof Pipeline.Scan scan) {
             scans.run(
                     scan,
                     List.of(),
@@ -320,7 +236,7 @@ final class PipelineRunner {
     }
 
     /** A large table that is only looked up needs no other, so it is filled while the first join's is. */
-    private void fillSideBySide(List<Step> steps) {
+    void fillSideBySide(List<Step> steps) {
         List<Step.Probe> probes = steps.stream()
                 .flatMap(step -> step instanceof Step.Probe probe ? Stream.of(probe) : Stream.empty())
                 .filter(probe -> !filled.containsKey(probe.table()))
@@ -353,17 +269,16 @@ final class PipelineRunner {
         });
     }
 
-    /** The input of a join whose table has no keys need not be read. If there is one, it runs the steps from the last on, with no rows. */
-    private boolean endsAtEmptyJoin(List<Step> steps, Sink out) {
+    /** The steps from the last join whose table has no keys, and whose input therefore need not be read. */
+    Optional<List<Step>> stepsFromEmptyJoin(List<Step> steps) {
         for (int i = steps.size() - 1; i >= 0; i--) {
             if (steps.get(i) instanceof Step.Probe probe
                     && !table(probe.table()).mayMatch()
                     && !probe.keepsUnmatchedInput()) {
-                context.open(steps.subList(i, steps.size()), out).finish();
-                return true;
+                return Optional.of(steps.subList(i, steps.size()));
             }
         }
-        return false;
+        return Optional.empty();
     }
 
     private void feed(Pipeline.Source source, Sink sink) {
@@ -376,12 +291,7 @@ final class PipelineRunner {
                     run(union.inputs().get(i), branch);
                 }
             }
-            case TopNPushdown candidates -> {
-                if (!Tentative.answers(
-                        sink, new TopNPushdownRun(candidates, physicalPlan, this, scans, context)::answer)) {
-                    run(candidates.whole(), new Branch(sink));
-                }
-            }
+            case TopNPushdown candidates -> run(candidates.whole(), new Branch(sink));
             case Pipeline.Recursion recursion -> recurse(recursion, new Branch(sink));
             case Pipeline.Apply apply ->
                 run(apply.input(), new ApplyOperator(apply, frame.orElseThrow().subquery(apply.call()), context, sink));

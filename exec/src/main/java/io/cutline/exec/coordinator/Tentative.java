@@ -14,16 +14,6 @@ final class Tentative implements Sink {
         this.out = out;
     }
 
-    /** Runs work that gives the sink all its rows and says so, or else gives it none. */
-    static boolean answers(Sink out, Predicate<Sink> work) {
-        Tentative sink = new Tentative(out);
-        boolean answered = work.test(sink);
-        if (!answered) {
-            sink.giveUp("another way had to be taken");
-        }
-        return answered;
-    }
-
     /** Fails the query unless the work can be done again. */
     void giveUp(String why) {
         if (used) {

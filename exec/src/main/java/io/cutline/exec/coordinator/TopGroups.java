@@ -1,5 +1,7 @@
 package io.cutline.exec.coordinator;
 
+import io.cutline.exec.coordinator.JoinStrategy.Outcome;
+import io.cutline.plan.physical.JoinMethod;
 import io.cutline.core.data.Batch;
 import io.cutline.core.data.DoubleVector;
 import io.cutline.core.data.LongVector;
@@ -67,8 +69,6 @@ final class TopGroups {
     private final List<Expr> inputs;
 
     private final AggregateCall call;
-    /** Bounds that have failed by numbers would fail by keys too. */
-    private boolean tried;
 
     /** @param others the highest bound of any key that is not among them, if the table has it once */
     private record Candidates(Batch keys, double others) {}
@@ -174,13 +174,15 @@ final class TopGroups {
                                 && types.get(call.args().getFirst()).isInteger()));
     }
 
-    /** Gives the sink all the pipeline's rows, finishes it and says so. Or else it gives it nothing. */
-    boolean answer(Scans scans, Context outer, Sink out) {
-        if (tried || !(outer.tables().apply(probe.table()) instanceof JoinTable table) || !table.mayMatch()) {
-            return false;
-        }
-        Context context = outer.part();
-        try (Memory held = context.memory()) {
+    /** Fills the join's table. Empty if that has spilled, or has no keys. */
+    Optional<JoinStrategy> byKeys(Scans scans, Context outer) {
+        return outer.tables().apply(probe.table()) instanceof JoinTable table && table.mayMatch()
+                ? Optional.of(attempt -> answer(table, scans, attempt.context(), attempt.out()))
+                : Optional.empty();
+    }
+
+    private Outcome answer(JoinTable table, Scans scans, Context context, Sink out) {
+        Memory held = context.memory();
             RowCollector bounds = new RowCollector(held);
             run(scans, bounding(scans, scans.maxTerms(scan)), context, bounds);
             Candidates candidates =
@@ -198,25 +200,29 @@ final class TopGroups {
             if (Double.isFinite(bound) && few.mayMatch()) {
                 run(scans, untilSorted().steps(), context.withTables(Map.of(probe.table(), few)), best);
             }
-            return finishIfProved(best.drain(sort.types()), bound, few.keyCount(), table.keyCount(), scans, outer, out);
-        }
+            return finishIfProved(best.drain(sort.types()), bound, few.keyCount(), table.keyCount(), scans, context, out);
     }
 
-    /** The same from a join index, or empty if a node declines. Only the candidates' values are fetched. */
-    Optional<Boolean> answer(NumberedJoinRun sorted, Scans scans, Context outer, Sink out) {
+    /** The same from a join index. Only the candidates' values are fetched. */
+    Optional<JoinStrategy> byNumbers(Scans scans, PipelineRunner.Observer observer) {
+        Pipeline sorted = untilSorted();
+        return scans.numbered(plan, sorted).flatMap(join -> {
+            NumberedSide driver = join.sides().getFirst();
+            int key = scan.spec().output().indexOf(driver.column());
+            boolean repeatsMembers = driver.steps().stream().anyMatch(step -> step instanceof Step.Probe other && other.pairs());
+            // Each key is bounded in one piece, so all places count as one range.
+            return LateKey.carry(bounding(scans, Integer.MAX_VALUE), key, true, _ -> 0)
+                    .filter(_ -> !repeatsMembers)
+                    .map(bounding -> attempt -> answer(
+                            new NumberedJoinRun(join, sorted, plan, attempt.numbered(), observer), bounding.steps(), scans, attempt.context(), attempt.out()));
+        });
+    }
+
+    private Outcome answer(NumberedJoinRun sorted, List<Step> bounding, Scans scans, Context context, Sink out) {
         List<NumberedSide> sides = List.of(sorted.driver().placesOnly());
-        int key = scan.spec().output().indexOf(sorted.driver().column());
-        // Each key is bounded in one piece, so all places count as one range.
-        var bounding = LateKey.carry(bounding(scans, Integer.MAX_VALUE), key, true, _ -> 0);
-        boolean repeatsMembers =
-                sorted.driver().steps().stream().anyMatch(step -> step instanceof Step.Probe other && other.pairs());
-        if (bounding.isEmpty() || repeatsMembers) {
-            return Optional.of(false);
-        }
-        return sorted.attempt(outer, out, (context, sink) -> {
             Members all = sorted.select(sides.getFirst(), context);
             RowCollector bounds = new RowCollector(context.memory());
-            sorted.scan(sides, List.of(all), bounding.get().steps(), context, bounds);
+            sorted.scan(sides, List.of(all), bounding, context, bounds);
             // Each place of a key has the bound of the whole key. So a key that is joined only in part proves nothing.
             Candidates candidates = candidates(bounds.drain(boundsOf(Type.INTEGER)), scans);
             int[] places = Arrays.stream(((LongVector) candidates.keys.column(0)).values())
@@ -228,33 +234,27 @@ final class TopGroups {
             if (Double.isFinite(bound) && places.length > 0) {
                 sorted.run(List.of(sorted.fetch(all.numbersAt(places), context)), context, best);
             }
-            return finishIfProved(best.drain(sort.types()), bound, places.length, all.size(), scans, outer, sink);
-        });
+            return finishIfProved(best.drain(sort.types()), bound, places.length, all.size(), scans, context, out);
     }
 
     /** The pipeline up to its sort, with a scan of its own, since reports know scans by identity. */
-    Pipeline untilSorted() {
+    private Pipeline untilSorted() {
         return new Pipeline(scan.withKeys(scan.keys()), pipeline.steps().subList(0, sortAt + 1));
     }
 
-    private boolean finishIfProved(
-            Batch rows, double bound, int joined, int keys, Scans scans, Context outer, Sink out) {
-        tried = true;
+    private Outcome finishIfProved(
+            Batch rows, double bound, int joined, int keys, Scans scans, Context context, Sink out) {
         boolean proved = rows.rows() == sort.keep()
                 && isAbove(rows.column(sort.keys().getFirst().column()).get(rows.rows() - 1), bound);
-        scans.note(String.format(
-                Locale.ROOT,
-                "Top groups: %,d of %,d keys were joined, and %s",
-                joined,
-                keys,
-                proved ? "the bounds ruled out the rest" : "then all, since the bounds did not rule out the rest"));
-        if (proved) {
-            Sink rest = outer.open(
-                    pipeline.steps().subList(sortAt + 1, pipeline.steps().size()), out);
-            outer.emit(rows, rest);
-            rest.finish();
+        String tried = String.format(Locale.ROOT, "Top groups: %,d of %,d keys were joined, and ", joined, keys);
+        if (!proved) {
+            return new Outcome.Declined(JoinMethod.Premise.GROUP_BOUNDS, tried + "then all, since the bounds did not rule out the rest");
         }
-        return proved;
+        scans.note(tried + "the bounds ruled out the rest");
+        Sink rest = context.open(pipeline.steps().subList(sortAt + 1, pipeline.steps().size()), out);
+        context.emit(rows, rest);
+        rest.finish();
+        return JoinStrategy.DONE;
     }
 
     private boolean isAbove(Object sum, double bound) {

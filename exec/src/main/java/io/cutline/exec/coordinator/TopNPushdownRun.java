@@ -1,5 +1,8 @@
 package io.cutline.exec.coordinator;
 
+import io.cutline.exec.coordinator.JoinStrategy.Outcome;
+import java.util.concurrent.atomic.AtomicReference;
+import io.cutline.plan.physical.JoinMethod;
 import io.cutline.core.data.Batch;
 import io.cutline.core.data.LongVector;
 import io.cutline.core.data.Vector;
@@ -44,22 +47,27 @@ final class TopNPushdownRun {
     /** Whether a node has declined to sift by numbers. */
     private boolean declined;
 
-    TopNPushdownRun(
-            TopNPushdown candidates,
-            PhysicalPlan physicalPlan,
-            PipelineRunner pipelines,
-            Scans scans,
-            Context context) {
+    TopNPushdownRun(TopNPushdown candidates, PipelineRunner pipelines, Context context) {
         this.candidates = candidates;
-        this.table = physicalPlan.tables().get(candidates.table());
-        this.physicalPlan = physicalPlan;
         this.pipelines = pipelines;
-        this.scans = scans;
         this.context = context;
+        physicalPlan = pipelines.plan();
+        table = physicalPlan.tables().get(candidates.table());
+        scans = pipelines.scans();
+    }
+
+    /** Runs these steps on its rows, as a {@link JoinStrategy} does. */
+    Outcome answer(List<Step> steps, Sink out) {
+        Sink sink = context.open(steps, out);
+        if (!answer(sink)) {
+            return new Outcome.Declined(JoinMethod.Premise.ROW_BOUNDS, "The whole join ran, since its candidates did not prove its first rows");
+        }
+        sink.finish();
+        return JoinStrategy.DONE;
     }
 
     /** Gives the sink all its rows and says so, or gives it none. It does not finish the sink. */
-    boolean answer(Sink out) {
+    private boolean answer(Sink out) {
         try (Memory held = context.memory().part()) {
             Deque<TopNPushdown.Try> tries = new ArrayDeque<>(candidates.tries());
             while (!tries.isEmpty()) {
@@ -117,9 +125,7 @@ final class TopNPushdownRun {
                 .filter(_ -> scans.mayNumber())
                 .flatMap(scan -> NumberedJoin.sifting(scan, candidates.sketches(), sorted.steps(), scans))
                 .flatMap(join -> {
-                    Optional<HashBuilder> best = new NumberedJoinRun(
-                                    join, sorted, physicalPlan, scans, PipelineRunner.Observer.NONE)
-                            .collect(table.types(), context);
+                    Optional<HashBuilder> best = collect(join, sorted);
                     declined = best.isEmpty();
                     return best;
                 })
@@ -128,6 +134,23 @@ final class TopNPushdownRun {
                         return join(attempt, best, Optional.empty(), out);
                     }
                 });
+    }
+
+    /** All the join's rows, or empty if a node declines. Each try fills a table of its own, so the steps need not hold rows back. */
+    private Optional<HashBuilder> collect(NumberedJoin join, Pipeline sorted) {
+        AtomicReference<HashBuilder> collected = new AtomicReference<>();
+        JoinStrategy strategy = JoinOffers.certain(attempt -> {
+            HashBuilder rows = new HashBuilder(table.types(), List.of(), context);
+            try {
+                new NumberedJoinRun(join, sorted, physicalPlan, attempt.numbered(), PipelineRunner.Observer.NONE).answer(attempt.context(), rows);
+            } catch (RuntimeException e) {
+                rows.close();
+                throw e;
+            }
+            collected.set(rows);
+        });
+        new JoinDriver(scans).attempt(JoinMethod.BY_NUMBERS, strategy, context, _ -> true);
+        return Optional.ofNullable(collected.get());
     }
 
     private List<Step> stepsOf(TopNPushdown.Try attempt) {

@@ -344,9 +344,9 @@ public class TestCluster implements AutoCloseable {
     }
 
     /** A counter's sum over the nodes. */
-    public long count(String name) {
+    public long count(String name, String... tags) {
         return nodes.values().stream()
-                .mapToLong(node -> (long) node.meters().get(name).counter().count())
+                .mapToLong(node -> (long) node.meters().get(name).tags(tags).counter().count())
                 .sum();
     }
 
