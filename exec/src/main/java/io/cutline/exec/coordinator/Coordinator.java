@@ -1,8 +1,5 @@
 package io.cutline.exec.coordinator;
 
-import java.util.Locale;
-import java.util.List;
-import io.cutline.plan.physical.JoinMethod;
 import io.cutline.core.access.Limit;
 import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.memory.Memory;
@@ -10,8 +7,11 @@ import io.cutline.exec.admission.Permit;
 import io.cutline.exec.exchange.ExchangeManager;
 import io.cutline.exec.spill.SpillFolder;
 import io.cutline.exec.task.Worker;
+import io.cutline.plan.physical.JoinMethod;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Supplier;
 
@@ -37,25 +37,40 @@ record Coordinator(
         SpillFolder spillFolder,
         Counters counters) {
 
-    record Counters(Counter restarts, Counter retries, Counter hedges, Counter byNumbers, Counter declined, List<Counter> doneByMethod, List<Counter> declinedByMethod) {
+    record Counters(
+            Counter restarts,
+            Counter retries,
+            Counter hedges,
+            Counter byNumbers,
+            Counter declined,
+            List<Counter> doneByMethod,
+            List<Counter> declinedByMethod) {
         Counters(MeterRegistry meters) {
             this(
                     meters.counter("cutline.query.restarts"),
                     meters.counter("cutline.scan.retries"),
                     meters.counter("cutline.scan.hedges"),
                     meters.counter("cutline.joins.by_numbers"),
-                    meters.counter("cutline.joins.declined"), byMethod(meters, "done"), byMethod(meters, "declined"));
+                    meters.counter("cutline.joins.declined"),
+                    byMethod(meters, "done"),
+                    byMethod(meters, "declined"));
         }
 
         private static List<Counter> byMethod(MeterRegistry meters, String outcome) {
             return JoinMethod.inOrder().stream()
-                    .map(method -> meters.counter("cutline.join.methods", "method", method.name().toLowerCase(Locale.ROOT), "outcome", outcome))
+                    .map(method -> meters.counter(
+                            "cutline.join.methods",
+                            "method",
+                            method.name().toLowerCase(Locale.ROOT),
+                            "outcome",
+                            outcome))
                     .toList();
         }
 
         @SuppressWarnings("EnumOrdinal")
         Counter of(JoinMethod method, JoinStrategy.Outcome outcome) {
-            return (outcome instanceof JoinStrategy.Outcome.Done ? doneByMethod : declinedByMethod).get(method.ordinal());
+            return (outcome instanceof JoinStrategy.Outcome.Done ? doneByMethod : declinedByMethod)
+                    .get(method.ordinal());
         }
     }
 

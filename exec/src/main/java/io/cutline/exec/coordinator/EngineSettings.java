@@ -1,12 +1,12 @@
 package io.cutline.exec.coordinator;
 
-import java.util.List;
-import io.cutline.plan.physical.JoinMethod;
 import io.cutline.core.knob.Knob;
 import io.cutline.core.settings.NodeSetting;
 import io.cutline.exec.exchange.Branching;
 import io.cutline.exec.spill.Spill;
 import io.cutline.exec.task.ScanRequest;
+import io.cutline.plan.physical.JoinMethod;
+import java.util.List;
 
 /**
  * The limits on one node's queries. An error names the setting that caused it.
@@ -43,12 +43,21 @@ public record EngineSettings(
                         NodeSetting.SPILL_LEAVES_FREE.value()),
                 NodeSetting.TASK_ROWS.value(),
                 Branching.fromSystem(),
-                KeyNumbering.inForce(), JoinMethod.inOrder());
+                KeyNumbering.inForce(),
+                JoinMethod.inOrder());
     }
 
     public EngineSettings with(Spill.Limits other) {
         return new EngineSettings(
-                queryMemoryBytes, nodeMemoryBytes, cores, pageBytes, other, taskRows, branching, numbering, joinMethods);
+                queryMemoryBytes,
+                nodeMemoryBytes,
+                cores,
+                pageBytes,
+                other,
+                taskRows,
+                branching,
+                numbering,
+                joinMethods);
     }
 
     public EngineSettings withTaskRows(long other) {
@@ -67,7 +76,8 @@ public record EngineSettings(
     }
 
     public EngineSettings withJoinMethods(List<JoinMethod> other) {
-        return new EngineSettings(queryMemoryBytes, nodeMemoryBytes, cores, pageBytes, spill, taskRows, branching, numbering, other);
+        return new EngineSettings(
+                queryMemoryBytes, nodeMemoryBytes, cores, pageBytes, spill, taskRows, branching, numbering, other);
     }
 
     /** With no more memory for a query than this. */
@@ -82,7 +92,8 @@ public record EngineSettings(
                 lower,
                 taskRows,
                 branching,
-                numbering, joinMethods);
+                numbering,
+                joinMethods);
     }
 
     /** As this node's settings say. */

@@ -32,7 +32,11 @@ record JoinDriver(Scans scans) {
      * @param offers is asked for a method only when its turn has come, since to prepare one may fill tables
      * @param observer hears when there turns out to be no join index, and may then end the run for another plan
      */
-    void run(Function<JoinMethod, Optional<JoinStrategy>> offers, PipelineRunner.Observer observer, Context context, Sink out) {
+    void run(
+            Function<JoinMethod, Optional<JoinStrategy>> offers,
+            PipelineRunner.Observer observer,
+            Context context,
+            Sink out) {
         Set<Premise> disproved = EnumSet.noneOf(Premise.class);
         for (JoinMethod method : scans.coordinator().settings().joinMethods()) {
             Optional<JoinStrategy> offer =
@@ -58,7 +62,8 @@ record JoinDriver(Scans scans) {
                 : attemptTentatively(method, strategy, context, new Tentative(out));
         if (outcome instanceof Outcome.Declined declined) {
             if (!method.premises().contains(declined.premise())) {
-                throw new IllegalStateException(method + " declined over " + declined.premise() + ", on which it does not count");
+                throw new IllegalStateException(
+                        method + " declined over " + declined.premise() + ", on which it does not count");
             }
             scans.note(declined.explanation());
         }

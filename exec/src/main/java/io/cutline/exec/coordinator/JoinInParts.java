@@ -64,11 +64,13 @@ record JoinInParts(PipelineRunner whole, PartitionedJoin join) implements JoinSt
             pipeline = runner.plan().answer();
             join = runner.scans()
                     .numbered(runner.plan(), pipeline)
-                    .filter(numbered -> numbered.sides().getFirst().origin().extent().isPresent());
+                    .filter(numbered ->
+                            numbered.sides().getFirst().origin().extent().isPresent());
         }
 
         void selectEarly() {
-            early = early.or(() -> join.flatMap(_ -> runOn(new NumberedScans(runner.scans())).selectEarly()));
+            early = early.or(() ->
+                    join.flatMap(_ -> runOn(new NumberedScans(runner.scans())).selectEarly()));
         }
 
         /** @param selected is run whenever it has its members */
@@ -79,7 +81,8 @@ record JoinInParts(PipelineRunner whole, PartitionedJoin join) implements JoinSt
                 runOn(attempt.numbered()).answerAsPart(unused, selected, attempt.context(), attempt.out());
             });
             boolean answered = join.isPresent()
-                    && new JoinDriver(runner.scans()).attempt(JoinMethod.BY_NUMBERS, strategy, runner.context(), out) instanceof Outcome.Done;
+                    && new JoinDriver(runner.scans()).attempt(JoinMethod.BY_NUMBERS, strategy, runner.context(), out)
+                            instanceof Outcome.Done;
             dropSelection();
             runner.freeTablesOf(pipeline.steps());
             return answered;
@@ -96,7 +99,8 @@ record JoinInParts(PipelineRunner whole, PartitionedJoin join) implements JoinSt
         }
 
         private NumberedJoinRun runOn(NumberedScans numbered) {
-            return new NumberedJoinRun(join.orElseThrow(), pipeline, runner.plan(), numbered, PipelineRunner.Observer.NONE);
+            return new NumberedJoinRun(
+                    join.orElseThrow(), pipeline, runner.plan(), numbered, PipelineRunner.Observer.NONE);
         }
     }
 }

@@ -39,20 +39,30 @@ final class JoinOffers {
     Optional<JoinStrategy> of(JoinMethod method) {
         return switch (method) {
             case BY_NUMBERS_IN_PARTS -> numbered.flatMap(join -> JoinInParts.of(runner, pipeline, join));
-            case TOP_GROUPS_BY_NUMBERS -> numbered.flatMap(_ -> top).flatMap(groups -> groups.byNumbers(scans, runner.observer()));
-            case BY_NUMBERS -> numbered.map(join -> certain(attempt ->
-                    new NumberedJoinRun(join, pipeline, plan, attempt.numbered(), runner.observer()).answer(attempt.context(), attempt.out())));
+            case TOP_GROUPS_BY_NUMBERS ->
+                numbered.flatMap(_ -> top).flatMap(groups -> groups.byNumbers(scans, runner.observer()));
+            case BY_NUMBERS ->
+                numbered.map(join -> certain(
+                        attempt -> new NumberedJoinRun(join, pipeline, plan, attempt.numbered(), runner.observer())
+                                .answer(attempt.context(), attempt.out())));
             case TOP_GROUPS_BY_KEYS -> top.flatMap(groups -> groups.byKeys(scans, context));
-            case DIVIDED -> top.isPresent() ? Optional.empty() : runner.tasks().divide(plan, pipeline).map(this::divided);
+            case DIVIDED ->
+                top.isPresent()
+                        ? Optional.empty()
+                        : runner.tasks().divide(plan, pipeline).map(this::divided);
             case NO_KEYS -> noKeys();
-            case TOP_ROWS -> pipeline.source() instanceof TopNPushdown candidates
-                    ? Optional.of(attempt -> new TopNPushdownRun(candidates, runner, attempt.context()).answer(pipeline.steps(), attempt.out()))
-                    : Optional.empty();
-            case DEEP_OFFSET -> DeepOffset.of(pipeline, scans.isForced())
-                    .map(deep -> certain(attempt -> deep.run(scans, attempt.context(), reader, attempt.out())));
-            case LOCATED -> pipeline.source() instanceof Pipeline.Scan
-                    ? scans.located(pipeline, context).flatMap(LocatedScan::locate)
-                    : Optional.empty();
+            case TOP_ROWS ->
+                pipeline.source() instanceof TopNPushdown candidates
+                        ? Optional.of(attempt -> new TopNPushdownRun(candidates, runner, attempt.context())
+                                .answer(pipeline.steps(), attempt.out()))
+                        : Optional.empty();
+            case DEEP_OFFSET ->
+                DeepOffset.of(pipeline, scans.isForced())
+                        .map(deep -> certain(attempt -> deep.run(scans, attempt.context(), reader, attempt.out())));
+            case LOCATED ->
+                pipeline.source() instanceof Pipeline.Scan
+                        ? scans.located(pipeline, context).flatMap(LocatedScan::locate)
+                        : Optional.empty();
             case BY_KEYS -> Optional.of(certain(attempt -> runner.runByKeys(pipeline, reader, attempt.out())));
         };
     }
@@ -61,7 +71,12 @@ final class JoinOffers {
         return certain(attempt -> {
             Sink merge = attempt.context().open(join.merge(), attempt.out());
             Branch results = new Branch(merge);
-            runner.tasks().run(join, attempt.context(), results, task -> runner.pipelinesOf(task).run(task.answer(), results));
+            runner.tasks()
+                    .run(
+                            join,
+                            attempt.context(),
+                            results,
+                            task -> runner.pipelinesOf(task).run(task.answer(), results));
             merge.finish();
         });
     }
@@ -70,7 +85,8 @@ final class JoinOffers {
     private Optional<JoinStrategy> noKeys() {
         runner.fillSideBySide(pipeline.steps());
         Optional<List<Step>> rest = runner.stepsFromEmptyJoin(pipeline.steps());
-        return rest.map(steps -> certain(attempt -> attempt.context().open(steps, attempt.out()).finish()));
+        return rest.map(steps ->
+                certain(attempt -> attempt.context().open(steps, attempt.out()).finish()));
     }
 
     /** Work that has given all the rows if it returns. */

@@ -63,13 +63,15 @@ record LocatedScan(
     Optional<JoinStrategy> locate() {
         var scan = (Pipeline.Scan) pipeline.source();
         Origin origin = scans.originOf(scan, scan.spec().columns().get(key.column()));
-        return locate(new Locator.Question(origin, values)).map(located -> JoinOffers.certain(attempt -> {
-            Members found = fetch(attempt.numbered(), origin, located.reply().sets(), attempt.context());
-            locator.notice(origin, located, Lists.map(found.sets(), NumberSet::extent));
-            Sink sink = attempt.context().open(pipeline.steps(), attempt.out());
-            attempt.context().emit(found.values(), sink);
-            sink.finish();
-        }));
+        return locate(new Locator.Question(origin, values))
+                .map(located -> JoinOffers.certain(attempt -> {
+                    Members found =
+                            fetch(attempt.numbered(), origin, located.reply().sets(), attempt.context());
+                    locator.notice(origin, located, Lists.map(found.sets(), NumberSet::extent));
+                    Sink sink = attempt.context().open(pipeline.steps(), attempt.out());
+                    attempt.context().emit(found.values(), sink);
+                    sink.finish();
+                }));
     }
 
     private Optional<RemoteWork.Answer<Locator.Answer>> locate(Locator.Question question) {

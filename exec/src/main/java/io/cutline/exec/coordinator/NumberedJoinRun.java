@@ -3,7 +3,6 @@ package io.cutline.exec.coordinator;
 import com.google.common.collect.Maps;
 import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.data.LongVector;
-import io.cutline.core.data.Type;
 import io.cutline.exec.operator.Branch;
 import io.cutline.exec.operator.Context;
 import io.cutline.exec.operator.HashBuilder;
@@ -26,12 +25,10 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.BiFunction;
 
 /** Runs one {@link NumberedJoin}: selects its sides' members, and sends their numbers with its scan. For the query's own thread. */
 final class NumberedJoinRun {
@@ -60,7 +57,11 @@ final class NumberedJoinRun {
 
     /** @param pipeline the one that the join was made from */
     NumberedJoinRun(
-            NumberedJoin join, Pipeline pipeline, PhysicalPlan plan, NumberedScans numbered, PipelineRunner.Observer observer) {
+            NumberedJoin join,
+            Pipeline pipeline,
+            PhysicalPlan plan,
+            NumberedScans numbered,
+            PipelineRunner.Observer observer) {
         this.join = join;
         this.pipeline = pipeline;
         this.plan = plan;
@@ -83,7 +84,8 @@ final class NumberedJoinRun {
      * @param selected is run whenever it has its members
      */
     void answerAsPart(Optional<EarlySelection> early, Runnable selected, Context context, Sink out) {
-        Members members = early.map(EarlySelection::take).orElseGet(() -> selectDriver(numbered, PipelineRunner.Observer.NONE, context));
+        Members members = early.map(EarlySelection::take)
+                .orElseGet(() -> selectDriver(numbered, PipelineRunner.Observer.NONE, context));
         selected.run();
         run(List.of(members), context, out);
     }
@@ -131,7 +133,11 @@ final class NumberedJoinRun {
         Members all = select(sieve.get().sides().getFirst(), through, context);
         report(driver(), all, told);
         var sifting = new NumberedJoinRun(
-                sieve.get(), new Pipeline(sieve.get().scan(), List.of()), plan, new NumberedScans(through.scans()), observer);
+                sieve.get(),
+                new Pipeline(sieve.get().scan(), List.of()),
+                plan,
+                new NumberedScans(through.scans()),
+                observer);
         int[] places = BitSet.valueOf(sifting.matched(all, context)).stream().toArray();
         Pipeline.Scan origin = wholeOriginOf(driver());
         return through.fetch(origin, driver().key(), all.numbersAt(places), new Pipeline(origin, List.of()), context);

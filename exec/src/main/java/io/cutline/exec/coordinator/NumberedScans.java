@@ -2,10 +2,8 @@ package io.cutline.exec.coordinator;
 
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Vector;
-import io.cutline.core.knob.Knob;
 import io.cutline.core.memory.Memory;
 import io.cutline.exec.operator.Context;
-import io.cutline.exec.operator.Sink;
 import io.cutline.exec.task.ByNumbers;
 import io.cutline.exec.task.ScanReply;
 import io.cutline.plan.algebra.Lists;
@@ -20,7 +18,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
 
 /** The scans by numbers that one pipeline tries. If a node declines one, none of them counts, and the pipeline goes by its keys. */

@@ -1,7 +1,5 @@
 package io.cutline.exec.coordinator;
 
-import java.util.function.Predicate;
-import io.cutline.plan.physical.JoinMethod;
 import io.cutline.core.data.Batch;
 import io.cutline.core.memory.Memory;
 import io.cutline.exec.operator.ApplyOperator;
@@ -14,8 +12,7 @@ import io.cutline.exec.operator.NewRows;
 import io.cutline.exec.operator.Sink;
 import io.cutline.exec.spill.Spill;
 import io.cutline.plan.logical.Plan;
-import io.cutline.plan.physical.NumberedJoin;
-import io.cutline.plan.physical.PartitionedJoin;
+import io.cutline.plan.physical.JoinMethod;
 import io.cutline.plan.physical.PhysicalPlan;
 import io.cutline.plan.physical.Pipeline;
 import io.cutline.plan.physical.Replanner;
@@ -30,7 +27,7 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
-import java.util.stream.IntStream;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Runs the pipelines of one physical plan, and fills each table when it is first needed. For the query's own thread. */
@@ -146,7 +143,8 @@ final class PipelineRunner {
             context.open(shut.get(), out).finish();
         } else {
             JoinOffers offers = new JoinOffers(this, pipeline, reader);
-            new JoinDriver(scans).run(method -> methods.test(method) ? offers.of(method) : Optional.empty(), observer, context, out);
+            new JoinDriver(scans)
+                    .run(method -> methods.test(method) ? offers.of(method) : Optional.empty(), observer, context, out);
         }
         freeTablesOf(steps);
     }

@@ -3,7 +3,6 @@ package io.cutline.exec.coordinator;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Batch;
 import io.cutline.exec.operator.Sink;
-import java.util.function.Predicate;
 
 /** The sink of work that may be given up and done again. That is right only while no row has left it, which is checked here. */
 final class Tentative implements Sink {

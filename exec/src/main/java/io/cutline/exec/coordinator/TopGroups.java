@@ -1,7 +1,5 @@
 package io.cutline.exec.coordinator;
 
-import io.cutline.exec.coordinator.JoinStrategy.Outcome;
-import io.cutline.plan.physical.JoinMethod;
 import io.cutline.core.data.Batch;
 import io.cutline.core.data.DoubleVector;
 import io.cutline.core.data.LongVector;
@@ -12,12 +10,14 @@ import io.cutline.core.expr.Expr.Ref;
 import io.cutline.core.expr.Exprs;
 import io.cutline.core.knob.Knob;
 import io.cutline.core.memory.Memory;
+import io.cutline.exec.coordinator.JoinStrategy.Outcome;
 import io.cutline.exec.operator.Context;
 import io.cutline.exec.operator.JoinTable;
 import io.cutline.exec.operator.RowCollector;
 import io.cutline.exec.operator.Sink;
 import io.cutline.plan.logical.Plan;
 import io.cutline.plan.physical.BuildKey;
+import io.cutline.plan.physical.JoinMethod;
 import io.cutline.plan.physical.LateKey;
 import io.cutline.plan.physical.NumberedSide;
 import io.cutline.plan.physical.PhysicalPlan;
@@ -183,24 +183,23 @@ final class TopGroups {
 
     private Outcome answer(JoinTable table, Scans scans, Context context, Sink out) {
         Memory held = context.memory();
-            RowCollector bounds = new RowCollector(held);
-            run(scans, bounding(scans, scans.maxTerms(scan)), context, bounds);
-            Candidates candidates =
-                    candidates(bounds.drain(boundsOf(inputs.getFirst().type())), scans);
-            IntSummaryStatistics repeats = table.rowsOfRepeatedKeys().summaryStatistics();
-            boolean withRepeated = repeats.getCount() <= table.keyCount() / KEYS_PER_REPEATED;
-            double bound = candidates.others * (withRepeated ? 1 : repeats.getMax()) * MARGIN;
-            JoinTable few = JoinTable.of(
-                    table.rowsWith(
-                            JoinTable.of(candidates.keys, List.of(new BuildKey(0, false)), context.part()),
-                            withRepeated),
-                    plan.tables().get(probe.table()).keys(),
-                    context.part());
-            RowCollector best = new RowCollector(held);
-            if (Double.isFinite(bound) && few.mayMatch()) {
-                run(scans, untilSorted().steps(), context.withTables(Map.of(probe.table(), few)), best);
-            }
-            return finishIfProved(best.drain(sort.types()), bound, few.keyCount(), table.keyCount(), scans, context, out);
+        RowCollector bounds = new RowCollector(held);
+        run(scans, bounding(scans, scans.maxTerms(scan)), context, bounds);
+        Candidates candidates =
+                candidates(bounds.drain(boundsOf(inputs.getFirst().type())), scans);
+        IntSummaryStatistics repeats = table.rowsOfRepeatedKeys().summaryStatistics();
+        boolean withRepeated = repeats.getCount() <= table.keyCount() / KEYS_PER_REPEATED;
+        double bound = candidates.others * (withRepeated ? 1 : repeats.getMax()) * MARGIN;
+        JoinTable few = JoinTable.of(
+                table.rowsWith(
+                        JoinTable.of(candidates.keys, List.of(new BuildKey(0, false)), context.part()), withRepeated),
+                plan.tables().get(probe.table()).keys(),
+                context.part());
+        RowCollector best = new RowCollector(held);
+        if (Double.isFinite(bound) && few.mayMatch()) {
+            run(scans, untilSorted().steps(), context.withTables(Map.of(probe.table(), few)), best);
+        }
+        return finishIfProved(best.drain(sort.types()), bound, few.keyCount(), table.keyCount(), scans, context, out);
     }
 
     /** The same from a join index. Only the candidates' values are fetched. */
@@ -209,32 +208,37 @@ final class TopGroups {
         return scans.numbered(plan, sorted).flatMap(join -> {
             NumberedSide driver = join.sides().getFirst();
             int key = scan.spec().output().indexOf(driver.column());
-            boolean repeatsMembers = driver.steps().stream().anyMatch(step -> step instanceof Step.Probe other && other.pairs());
+            boolean repeatsMembers =
+                    driver.steps().stream().anyMatch(step -> step instanceof Step.Probe other && other.pairs());
             // Each key is bounded in one piece, so all places count as one range.
             return LateKey.carry(bounding(scans, Integer.MAX_VALUE), key, true, _ -> 0)
                     .filter(_ -> !repeatsMembers)
                     .map(bounding -> attempt -> answer(
-                            new NumberedJoinRun(join, sorted, plan, attempt.numbered(), observer), bounding.steps(), scans, attempt.context(), attempt.out()));
+                            new NumberedJoinRun(join, sorted, plan, attempt.numbered(), observer),
+                            bounding.steps(),
+                            scans,
+                            attempt.context(),
+                            attempt.out()));
         });
     }
 
     private Outcome answer(NumberedJoinRun sorted, List<Step> bounding, Scans scans, Context context, Sink out) {
         List<NumberedSide> sides = List.of(sorted.driver().placesOnly());
-            Members all = sorted.select(sides.getFirst(), context);
-            RowCollector bounds = new RowCollector(context.memory());
-            sorted.scan(sides, List.of(all), bounding, context, bounds);
-            // Each place of a key has the bound of the whole key. So a key that is joined only in part proves nothing.
-            Candidates candidates = candidates(bounds.drain(boundsOf(Type.INTEGER)), scans);
-            int[] places = Arrays.stream(((LongVector) candidates.keys.column(0)).values())
-                    .mapToInt(Math::toIntExact)
-                    .sorted()
-                    .toArray();
-            double bound = candidates.others * MARGIN;
-            RowCollector best = new RowCollector(context.memory());
-            if (Double.isFinite(bound) && places.length > 0) {
-                sorted.run(List.of(sorted.fetch(all.numbersAt(places), context)), context, best);
-            }
-            return finishIfProved(best.drain(sort.types()), bound, places.length, all.size(), scans, context, out);
+        Members all = sorted.select(sides.getFirst(), context);
+        RowCollector bounds = new RowCollector(context.memory());
+        sorted.scan(sides, List.of(all), bounding, context, bounds);
+        // Each place of a key has the bound of the whole key. So a key that is joined only in part proves nothing.
+        Candidates candidates = candidates(bounds.drain(boundsOf(Type.INTEGER)), scans);
+        int[] places = Arrays.stream(((LongVector) candidates.keys.column(0)).values())
+                .mapToInt(Math::toIntExact)
+                .sorted()
+                .toArray();
+        double bound = candidates.others * MARGIN;
+        RowCollector best = new RowCollector(context.memory());
+        if (Double.isFinite(bound) && places.length > 0) {
+            sorted.run(List.of(sorted.fetch(all.numbersAt(places), context)), context, best);
+        }
+        return finishIfProved(best.drain(sort.types()), bound, places.length, all.size(), scans, context, out);
     }
 
     /** The pipeline up to its sort, with a scan of its own, since reports know scans by identity. */
@@ -248,10 +252,12 @@ final class TopGroups {
                 && isAbove(rows.column(sort.keys().getFirst().column()).get(rows.rows() - 1), bound);
         String tried = String.format(Locale.ROOT, "Top groups: %,d of %,d keys were joined, and ", joined, keys);
         if (!proved) {
-            return new Outcome.Declined(JoinMethod.Premise.GROUP_BOUNDS, tried + "then all, since the bounds did not rule out the rest");
+            return new Outcome.Declined(
+                    JoinMethod.Premise.GROUP_BOUNDS, tried + "then all, since the bounds did not rule out the rest");
         }
         scans.note(tried + "the bounds ruled out the rest");
-        Sink rest = context.open(pipeline.steps().subList(sortAt + 1, pipeline.steps().size()), out);
+        Sink rest = context.open(
+                pipeline.steps().subList(sortAt + 1, pipeline.steps().size()), out);
         context.emit(rows, rest);
         rest.finish();
         return JoinStrategy.DONE;

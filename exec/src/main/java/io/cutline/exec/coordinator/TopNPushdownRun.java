@@ -1,8 +1,5 @@
 package io.cutline.exec.coordinator;
 
-import io.cutline.exec.coordinator.JoinStrategy.Outcome;
-import java.util.concurrent.atomic.AtomicReference;
-import io.cutline.plan.physical.JoinMethod;
 import io.cutline.core.data.Batch;
 import io.cutline.core.data.LongVector;
 import io.cutline.core.data.Vector;
@@ -10,10 +7,12 @@ import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.RowOrder;
 import io.cutline.core.expr.SortKey;
 import io.cutline.core.memory.Memory;
+import io.cutline.exec.coordinator.JoinStrategy.Outcome;
 import io.cutline.exec.operator.Context;
 import io.cutline.exec.operator.HashBuilder;
 import io.cutline.exec.operator.JoinTable;
 import io.cutline.exec.operator.Sink;
+import io.cutline.plan.physical.JoinMethod;
 import io.cutline.plan.physical.NumberedJoin;
 import io.cutline.plan.physical.PhysicalPlan;
 import io.cutline.plan.physical.Pipeline;
@@ -27,6 +26,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 
 /** Makes the tries of one {@link TopNPushdown}. For the query's own thread. */
 final class TopNPushdownRun {
@@ -60,7 +60,9 @@ final class TopNPushdownRun {
     Outcome answer(List<Step> steps, Sink out) {
         Sink sink = context.open(steps, out);
         if (!answer(sink)) {
-            return new Outcome.Declined(JoinMethod.Premise.ROW_BOUNDS, "The whole join ran, since its candidates did not prove its first rows");
+            return new Outcome.Declined(
+                    JoinMethod.Premise.ROW_BOUNDS,
+                    "The whole join ran, since its candidates did not prove its first rows");
         }
         sink.finish();
         return JoinStrategy.DONE;
@@ -142,7 +144,8 @@ final class TopNPushdownRun {
         JoinStrategy strategy = JoinOffers.certain(attempt -> {
             HashBuilder rows = new HashBuilder(table.types(), List.of(), context);
             try {
-                new NumberedJoinRun(join, sorted, physicalPlan, attempt.numbered(), PipelineRunner.Observer.NONE).answer(attempt.context(), rows);
+                new NumberedJoinRun(join, sorted, physicalPlan, attempt.numbered(), PipelineRunner.Observer.NONE)
+                        .answer(attempt.context(), rows);
             } catch (RuntimeException e) {
                 rows.close();
                 throw e;

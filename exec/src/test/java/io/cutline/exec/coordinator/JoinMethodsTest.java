@@ -41,9 +41,13 @@ class JoinMethodsTest {
     /** A few suppliers have most of the orders, and a few orders have no supplier. */
     private static final Map<String, List<List<Object>>> DATA = Map.of(
             "suppliers",
-            IntStream.range(0, SUPPLIERS).mapToObj(n -> row(n % (SUPPLIERS - 5), n)).toList(),
+            IntStream.range(0, SUPPLIERS)
+                    .mapToObj(n -> row(n % (SUPPLIERS - 5), n))
+                    .toList(),
             "orders",
-            IntStream.range(0, ORDERS).mapToObj(n -> row(n % 2 == 0 ? n % 14 : n % (SUPPLIERS + 1), n)).toList());
+            IntStream.range(0, ORDERS)
+                    .mapToObj(n -> row(n % 2 == 0 ? n % 14 : n % (SUPPLIERS + 1), n))
+                    .toList());
 
     @TempDir
     Path folder;
@@ -63,10 +67,13 @@ class JoinMethodsTest {
             assertThat(count(cluster, method, "done")).as("runs by %s", method).isPositive();
 
             // The first kind is tried again at once, and the second is not.
-            int pages = declineAtEachPage(cluster, plan, expected, false) + declineAtEachPage(cluster, plan, expected, true);
+            int pages = declineAtEachPage(cluster, plan, expected, false)
+                    + declineAtEachPage(cluster, plan, expected, true);
             if (method.premises().contains(JoinMethod.Premise.JOIN_INDEX)) {
                 assertThat(pages).isGreaterThan(2);
-                assertThat(count(cluster, method, "declined")).as("declines by %s", method).isPositive();
+                assertThat(count(cluster, method, "declined"))
+                        .as("declines by %s", method)
+                        .isPositive();
             }
             cluster.awaitIdle();
         }
@@ -82,7 +89,9 @@ class JoinMethodsTest {
                 return lasting ? now >= declined : now == declined;
             });
             try (var _ = Tuning.apply(tuning)) {
-                assertThat(rowsOf(cluster, plan)).as("declined at page %d", page).isEqualTo(expected);
+                assertThat(rowsOf(cluster, plan))
+                        .as("declined at page %d", page)
+                        .isEqualTo(expected);
             }
             if (asked.get() <= page) {
                 return page;
@@ -110,7 +119,9 @@ class JoinMethodsTest {
     private static Plan first(Plan input, long offset, long rows, int... falling) {
         return new Plan.Sort(
                 input,
-                Arrays.stream(falling).mapToObj(column -> new SortKey(column, true, false)).toList(),
+                Arrays.stream(falling)
+                        .mapToObj(column -> new SortKey(column, true, false))
+                        .toList(),
                 new Expr.Literal(Type.BIGINT, offset),
                 new Expr.Literal(Type.BIGINT, rows));
     }
@@ -118,8 +129,13 @@ class JoinMethodsTest {
     private TestCluster start(String name, JoinMethod method) throws IOException {
         // Keys are located by a join index, which only a join by numbers builds.
         Stream<JoinMethod> builder = Stream.ofNullable(method == JoinMethod.LOCATED ? JoinMethod.BY_NUMBERS : null);
-        List<JoinMethod> methods = Stream.concat(builder, Stream.of(method, JoinMethod.BY_KEYS)).distinct().toList();
-        EngineSettings settings = TestCluster.settings(PAGE_BYTES).with(KeyNumbering.ON).withTaskRows(TASK_ROWS).withJoinMethods(methods);
+        List<JoinMethod> methods = Stream.concat(builder, Stream.of(method, JoinMethod.BY_KEYS))
+                .distinct()
+                .toList();
+        EngineSettings settings = TestCluster.settings(PAGE_BYTES)
+                .with(KeyNumbering.ON)
+                .withTaskRows(TASK_ROWS)
+                .withJoinMethods(methods);
         TestCluster cluster = new TestCluster(Files.createDirectory(folder.resolve(name)), settings, ProjectionMode.ON);
         for (var index : DATA.entrySet()) {
             cluster.create(index.getKey(), Plans.MAPPING, 3, 65_000);
@@ -142,7 +158,8 @@ class JoinMethodsTest {
     }
 
     private static long count(TestCluster cluster, JoinMethod method, String outcome) {
-        return cluster.count("cutline.join.methods", "method", method.name().toLowerCase(Locale.ROOT), "outcome", outcome);
+        return cluster.count(
+                "cutline.join.methods", "method", method.name().toLowerCase(Locale.ROOT), "outcome", outcome);
     }
 
     private static List<Object> row(int supplier, long number) {

@@ -346,7 +346,8 @@ public class TestCluster implements AutoCloseable {
     /** A counter's sum over the nodes. */
     public long count(String name, String... tags) {
         return nodes.values().stream()
-                .mapToLong(node -> (long) node.meters().get(name).tags(tags).counter().count())
+                .mapToLong(node ->
+                        (long) node.meters().get(name).tags(tags).counter().count())
                 .sum();
     }
 
