@@ -1,5 +1,8 @@
 package io.cutline.cut;
 
+import java.util.stream.Stream;
+import io.cutline.core.wire.WireLevel;
+import io.cutline.core.wire.Since;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Scheduler;
@@ -22,10 +25,21 @@ final class Arrivals {
     /** A sound relay may have to wait that long for a node below it. */
     private static final Duration RELAY_PATIENCE = PATIENCE.plusMillis(300);
 
+    /** Below wire level 9, where a relay cannot say which of its nodes did not answer. */
     record Question(long id, List<String> below) {}
+
+    @Since(9)
+    record Inquiry(long id, List<String> below) {}
+
+    /** The nodes that have not said that they have the cut. */
+    @Since(9)
+    record Unconfirmed(List<String> nodes) {}
 
     private static final Rpc<Question, Rpc.Empty> ARRIVED =
             Rpc.of("cut.arrived", Rpc.Lane.CONTROL, Question.class, Rpc.Empty.class);
+
+    private static final Rpc<Inquiry, Unconfirmed> INQUIRE =
+            Rpc.of("cut.inquire", Rpc.Lane.CONTROL, Inquiry.class, Unconfirmed.class);
 
     private final Transport transport;
     private final Scheduler scheduler;
@@ -33,7 +47,7 @@ final class Arrivals {
     private final CutBoard board;
     private final Tree tree;
     private long askedId = -1;
-    private CompletableFuture<Void> asked;
+    private CompletableFuture<List<String>> asked;
 
     Arrivals(Transport transport, Scheduler scheduler, MetadataView catalog, CutBoard board, Tree tree) {
         this.transport = transport;
@@ -44,47 +58,57 @@ final class Arrivals {
     }
 
     void serve() {
-        transport.serve(
-                ARRIVED,
-                (_, question) -> board.acquire(new Cuts.Wanted(List.of(), question.id(), false, Duration.ofDays(1)))
-                        .thenAccept(CutLease::close)
-                        .thenComposeAsync(_ -> relay(question), scheduler));
-    }
-
-    /** A relay that hears none of its nodes may be the one that is cut off, so it leaves them to its parent. */
-    private CompletableFuture<Rpc.Empty> relay(Question question) {
-        return ask(question.below(), question.id()).thenApply(heard -> {
-            if (!heard && !question.below().isEmpty()) {
-                throw ErrorCode.UNAVAILABLE.error("node ", transport.self(), " reaches none of its branch");
+        transport.serve(INQUIRE, (_, inquiry) -> relay(inquiry.id(), inquiry.below()).thenApply(Unconfirmed::new));
+        transport.serve(ARRIVED, (_, question) -> relay(question.id(), question.below()).thenApply(missing -> {
+            if (!missing.isEmpty()) {
+                throw ErrorCode.UNAVAILABLE.error("node ", transport.self(), " does not reach all of its branch");
             }
             return Rpc.Empty.INSTANCE;
-        });
+        }));
     }
 
-    /** Completes when every node that is up has this cut or a later one, or has run out of time. */
-    CompletableFuture<Void> everywhere(long id) {
+    private CompletableFuture<List<String>> relay(long id, List<String> below) {
+        return board.acquire(new Cuts.Wanted(List.of(), id, false, Duration.ofDays(1)))
+                .thenAccept(CutLease::close)
+                .thenComposeAsync(_ -> ask(below, id), scheduler);
+    }
+
+    /** Says whether every node that is still listed as up has confirmed, in time, that it has this cut or a later one. */
+    CompletableFuture<Boolean> everywhere(long id) {
         if (id > askedId) {
             ClusterState state = catalog.state();
             askedId = id;
-            asked = ask(state.nodes().keySet().stream().filter(state::isUp).toList(), id)
-                    .thenRun(() -> {});
+            asked = ask(state.nodes().keySet().stream().filter(state::isUp).toList(), id);
         }
-        return asked;
+        return asked.thenApply(missing -> missing.stream().noneMatch(catalog.state()::isUp));
     }
 
-    /** Says whether any of them answered. */
-    private CompletableFuture<Boolean> ask(List<String> nodes, long id) {
+    /** Gives those that have not confirmed it. */
+    private CompletableFuture<List<String>> ask(List<String> nodes, long id) {
         return tree.branches(nodes).stream()
                 .map(branch -> ask(branch, id))
-                .reduce(CompletableFuture.completedFuture(false), (a, b) -> a.thenCombine(b, Boolean::logicalOr));
+                .reduce(CompletableFuture.completedFuture(List.of()), (a, b) -> a.thenCombine(b, Arrivals::both));
     }
 
-    /** A relay that fails has said nothing of the nodes below it, which may be sound. */
-    private CompletableFuture<Boolean> ask(Tree.Branch branch, long id) {
-        Duration patience = branch.below().isEmpty() ? PATIENCE : RELAY_PATIENCE;
-        return transport
-                .call(branch.head(), ARRIVED, new Question(id, branch.below()), patience)
-                .thenApply(_ -> true)
-                .exceptionallyComposeAsync(_ -> ask(branch.below(), id), scheduler);
+    /** A relay that fails, or hears none of its nodes, may be the one that is cut off. Its nodes are then asked from here. */
+    private CompletableFuture<List<String>> ask(Tree.Branch branch, long id) {
+        List<String> below = branch.below();
+        Duration patience = below.isEmpty() ? PATIENCE : RELAY_PATIENCE;
+        CompletableFuture<List<String>> told = WireLevel.allows(9)
+                ? transport.call(branch.head(), INQUIRE, new Inquiry(id, below), patience).thenApply(Unconfirmed::nodes)
+                : transport.call(branch.head(), ARRIVED, new Question(id, below), patience).thenApply(_ -> List.of());
+        return told.handleAsync(
+                        (missing, failure) -> {
+                            if (failure != null) {
+                                return ask(below, id).thenApply(rest -> both(List.of(branch.head()), rest));
+                            }
+                            return missing.size() == below.size() ? ask(below, id) : CompletableFuture.completedFuture(missing);
+                        },
+                        scheduler)
+                .thenCompose(missing -> missing);
+    }
+
+    private static List<String> both(List<String> some, List<String> others) {
+        return Stream.concat(some.stream(), others.stream()).toList();
     }
 }

@@ -236,8 +236,8 @@ public final class CutService implements Cuts {
     }
 
     /**
-     * True when queries see every write to these indices that has been acknowledged, or false after a few seconds if
-     * cuts have stopped. That holds on every node that is healthy.
+     * True when queries see every write to these indices that has been acknowledged, on every node that is up. False after
+     * a few seconds if cuts have stopped, or if one of those nodes has not confirmed it.
      */
     public CompletableFuture<Boolean> awaitVisible(List<IndexInfo> indices) {
         CompletableFuture<Boolean> visible = new CompletableFuture<>();
@@ -245,9 +245,9 @@ public final class CutService implements Cuts {
         idOfNext(new Wanted(indices, 0, true, MAX_VISIBILITY_WAIT))
                 .thenComposeAsync(arrivals::everywhere, scheduler)
                 .whenCompleteAsync(
-                        (_, failure) -> {
+                        (isEverywhere, failure) -> {
                             limit.cancel();
-                            visible.complete(failure == null);
+                            visible.complete(failure == null && isEverywhere);
                         },
                         scheduler);
         return indices.isEmpty() ? CompletableFuture.completedFuture(true) : visible;

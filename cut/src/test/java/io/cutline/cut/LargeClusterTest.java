@@ -129,13 +129,26 @@ class LargeClusterTest {
         CompletableFuture<Boolean> visible =
                 world.cuts(writer).awaitVisible(world.wanted(false, "a").indices());
         world.sim.runUntil(visible::isDone, Duration.ofSeconds(6));
-        assertThat(visible).isCompletedWithValue(true);
+        assertThat(visible).as("the relay is listed as up, and has confirmed nothing").isCompletedWithValue(false);
         assertThat(world.cuts(reader)
                         .acquire(world.wanted(false, "a"))
                         .resultNow()
                         .cut()
                         .id())
                 .isGreaterThanOrEqualTo(needed.resultNow().cut().id());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true", "false"})
+    void aWriteIsVisibleOnlyIfANodeBelowASoundRelayConfirmsItsCut(boolean isPaused) {
+        CutWorld world = world(40, 2, 1, Tree.DEFAULT);
+        if (isPaused) {
+            world.node(Tree.DEFAULT.branches(world.nodes).getLast().below().getLast()).pause();
+        }
+        CompletableFuture<Boolean> visible =
+                world.cuts(world.nodes.get(1)).awaitVisible(world.wanted(false, "a").indices());
+        world.sim.runUntil(visible::isDone, Duration.ofSeconds(4));
+        assertThat(visible).isCompletedWithValue(!isPaused);
     }
 
     @Test
