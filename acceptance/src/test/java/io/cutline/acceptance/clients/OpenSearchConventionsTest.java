@@ -194,10 +194,11 @@ class OpenSearchConventionsTest {
         assertThat(rest.get("/kept-*,-kept-1/_alias").require()).isEmpty();
     }
 
-    /** Bug 234: 400 is due. */
     @Test
-    void expectedToFailAGetOfADocumentRefusesAPattern() {
-        assertThat(rest.get("/*/_doc/1").status()).isEqualTo(404);
+    void aGetOfADocumentRefusesAPattern() {
+        assertThat(rest.get("/*/_doc/1").status()).isEqualTo(400);
+        JsonNode many = rest.post("/a,b/_mget", "{\"ids\": [\"1\"]}").require();
+        assertThat(many.at("/docs/0/error/reason").asText()).contains("no pattern or list");
     }
 
     @Test

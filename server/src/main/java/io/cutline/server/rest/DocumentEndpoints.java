@@ -173,7 +173,7 @@ public final class DocumentEndpoints {
 
     private IndexInfo readable(Request request, String name) {
         request.caller().require(Right.READ, name);
-        IndexInfo index = documents.resolve(name).join();
+        IndexInfo index = documents.resolve(IndexNames.requireOne(name)).join();
         request.caller().requireBehind(name, Right.READ, index.name());
         return index;
     }
