@@ -68,6 +68,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.LongAdder;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -237,6 +238,11 @@ public final class ClusterNode implements AutoCloseable {
                 .baseUnit("entries")
                 .register(meters);
         FunctionCounter.builder("cutline.cut.refusals", data, service -> (double) service.refusals())
+                .register(meters);
+        FunctionCounter.builder("cutline.leader.calls.done", documents.counts().done(), LongAdder::doubleValue)
+                .register(meters);
+        FunctionCounter.builder(
+                        "cutline.leader.calls.sent.back", documents.counts().sentBack(), LongAdder::doubleValue)
                 .register(meters);
         FunctionCounter.builder("cutline.leads.lost", raft, host -> (double) host.leadsLost())
                 .register(meters);

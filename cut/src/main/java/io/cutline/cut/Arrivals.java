@@ -1,18 +1,18 @@
 package io.cutline.cut;
 
-import java.util.stream.Stream;
-import io.cutline.core.wire.WireLevel;
-import io.cutline.core.wire.Since;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
+import io.cutline.core.wire.Since;
+import io.cutline.core.wire.WireLevel;
 import io.cutline.metadata.ClusterState;
 import io.cutline.metadata.MetadataView;
 import io.cutline.net.relay.Tree;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * Finds out that a cut has reached the other nodes, for writers that wait until their writes are visible. The question goes down a
@@ -58,13 +58,17 @@ final class Arrivals {
     }
 
     void serve() {
-        transport.serve(INQUIRE, (_, inquiry) -> relay(inquiry.id(), inquiry.below()).thenApply(Unconfirmed::new));
-        transport.serve(ARRIVED, (_, question) -> relay(question.id(), question.below()).thenApply(missing -> {
-            if (!missing.isEmpty()) {
-                throw ErrorCode.UNAVAILABLE.error("node ", transport.self(), " does not reach all of its branch");
-            }
-            return Rpc.Empty.INSTANCE;
-        }));
+        transport.serve(
+                INQUIRE, (_, inquiry) -> relay(inquiry.id(), inquiry.below()).thenApply(Unconfirmed::new));
+        transport.serve(
+                ARRIVED,
+                (_, question) -> relay(question.id(), question.below()).thenApply(missing -> {
+                    if (!missing.isEmpty()) {
+                        throw ErrorCode.UNAVAILABLE.error(
+                                "node ", transport.self(), " does not reach all of its branch");
+                    }
+                    return Rpc.Empty.INSTANCE;
+                }));
     }
 
     private CompletableFuture<List<String>> relay(long id, List<String> below) {
@@ -95,14 +99,20 @@ final class Arrivals {
         List<String> below = branch.below();
         Duration patience = below.isEmpty() ? PATIENCE : RELAY_PATIENCE;
         CompletableFuture<List<String>> told = WireLevel.allows(9)
-                ? transport.call(branch.head(), INQUIRE, new Inquiry(id, below), patience).thenApply(Unconfirmed::nodes)
-                : transport.call(branch.head(), ARRIVED, new Question(id, below), patience).thenApply(_ -> List.of());
+                ? transport
+                        .call(branch.head(), INQUIRE, new Inquiry(id, below), patience)
+                        .thenApply(Unconfirmed::nodes)
+                : transport
+                        .call(branch.head(), ARRIVED, new Question(id, below), patience)
+                        .thenApply(_ -> List.of());
         return told.handleAsync(
                         (missing, failure) -> {
                             if (failure != null) {
                                 return ask(below, id).thenApply(rest -> both(List.of(branch.head()), rest));
                             }
-                            return missing.size() == below.size() ? ask(below, id) : CompletableFuture.completedFuture(missing);
+                            return missing.size() == below.size()
+                                    ? ask(below, id)
+                                    : CompletableFuture.completedFuture(missing);
                         },
                         scheduler)
                 .thenCompose(missing -> missing);

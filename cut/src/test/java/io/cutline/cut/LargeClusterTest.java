@@ -129,7 +129,9 @@ class LargeClusterTest {
         CompletableFuture<Boolean> visible =
                 world.cuts(writer).awaitVisible(world.wanted(false, "a").indices());
         world.sim.runUntil(visible::isDone, Duration.ofSeconds(6));
-        assertThat(visible).as("the relay is listed as up, and has confirmed nothing").isCompletedWithValue(false);
+        assertThat(visible)
+                .as("the relay is listed as up, and has confirmed nothing")
+                .isCompletedWithValue(false);
         assertThat(world.cuts(reader)
                         .acquire(world.wanted(false, "a"))
                         .resultNow()
@@ -143,10 +145,11 @@ class LargeClusterTest {
     void aWriteIsVisibleOnlyIfANodeBelowASoundRelayConfirmsItsCut(boolean isPaused) {
         CutWorld world = world(40, 2, 1, Tree.DEFAULT);
         if (isPaused) {
-            world.node(Tree.DEFAULT.branches(world.nodes).getLast().below().getLast()).pause();
+            world.node(Tree.DEFAULT.branches(world.nodes).getLast().below().getLast())
+                    .pause();
         }
-        CompletableFuture<Boolean> visible =
-                world.cuts(world.nodes.get(1)).awaitVisible(world.wanted(false, "a").indices());
+        CompletableFuture<Boolean> visible = world.cuts(world.nodes.get(1))
+                .awaitVisible(world.wanted(false, "a").indices());
         world.sim.runUntil(visible::isDone, Duration.ofSeconds(4));
         assertThat(visible).isCompletedWithValue(!isPaused);
     }

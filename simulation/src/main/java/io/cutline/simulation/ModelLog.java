@@ -2,7 +2,9 @@ package io.cutline.simulation;
 
 import io.cutline.core.rpc.NoReply;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -92,9 +94,13 @@ public final class ModelLog<T> {
         sim.network().send(from, to, () -> seenTerms.merge(to, seen, Math::max));
     }
 
+    /** @param place is negative until the entry commits */
+    private record Uncommitted<T>(long term, T entry, AtomicInteger place) {}
+
     public final class Replica {
         private final SimNode node;
         private final Consumer<Integer> onApplied;
+        private final Deque<Uncommitted<T>> inOrder = new ArrayDeque<>();
         private int applied;
         private long ledTerm = -1;
         private OptionalLong handedOverTerm = OptionalLong.empty();
@@ -118,12 +124,26 @@ public final class ModelLog<T> {
             }
         }
 
-        /** Gives the entry's place, once this replica has applied it. An entry may commit and its leader never hear. */
+        /** Gives the entry's place, once this replica has applied it. An entry may commit and its leader never hear. Entries may pass one another. */
         public CompletableFuture<Integer> append(long inTerm, T entry) {
+            return appendBehind(new ArrayDeque<>(), inTerm, entry);
+        }
+
+        /** The same, but as in Raft an entry commits only after all that this replica had appended before it in that term. */
+        public CompletableFuture<Integer> appendInOrder(long inTerm, T entry) {
+            return appendBehind(inOrder, inTerm, entry);
+        }
+
+        private CompletableFuture<Integer> appendBehind(Deque<Uncommitted<T>> log, long inTerm, T entry) {
             AtomicInteger place = new AtomicInteger(-1);
+            log.add(new Uncommitted<>(inTerm, entry, place));
             return askPeers(_ -> {
-                        if (term == inTerm && place.compareAndSet(-1, committed.size())) {
-                            committed.add(entry);
+                        while (term == inTerm && place.get() < 0) {
+                            Uncommitted<T> next = log.removeFirst();
+                            if (next.term() == term) {
+                                next.place().set(committed.size());
+                                committed.add(next.entry());
+                            }
                         }
                         return place.get() >= 0;
                     })

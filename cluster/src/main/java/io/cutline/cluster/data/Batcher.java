@@ -2,8 +2,10 @@ package io.cutline.cluster.data;
 
 import io.cutline.core.rpc.Scheduler;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -14,7 +16,7 @@ import java.util.function.Supplier;
  *
  * <p>A batch leaves when the one before it has been answered, when that one has been under way for {@code mostWait}, or when it
  * is full. A slow batch therefore holds up the next only briefly, and several may be under way at once. Once writers are seen to
- * overlap, batches that are not full are also kept {@code spacing} apart.
+ * overlap, batches that are not full are also kept {@code spacing} apart. Batches reach the sender in the order of their items.
  */
 public final class Batcher<T, R> {
     /** Beyond this, sharing saves nothing that matters. An item is never divided, so a batch may be larger by one item. */
@@ -28,6 +30,11 @@ public final class Batcher<T, R> {
 
     /** The batch that left last, while the open one should wait for it. Otherwise null. */
     private Batch awaited;
+
+    /** Closed, and not yet given to the sender. Whichever thread is sending takes them all, or two threads could swap them. */
+    private final Queue<Batch> closed = new ArrayDeque<>();
+
+    private boolean isSending;
 
     private final class Batch {
         final List<T> items = new ArrayList<>();
@@ -79,7 +86,7 @@ public final class Batcher<T, R> {
         }
         CompletableFuture<R> result = batch.results.thenApply(results -> results.get(place));
         if (leaves) {
-            send(batch);
+            sendClosed();
         }
         return result;
     }
@@ -91,7 +98,7 @@ public final class Batcher<T, R> {
             }
             close();
         }
-        send(batch);
+        sendClosed();
     }
 
     private void close() {
@@ -100,7 +107,25 @@ public final class Batcher<T, R> {
         open.leftNanos = scheduler.nanoTime();
         open.holdsNanos = Math.max(mostWait.toNanos(), spacing.get().toNanos());
         awaited = open;
+        closed.add(open);
         open = new Batch();
+    }
+
+    private void sendClosed() {
+        synchronized (this) {
+            if (isSending) {
+                return;
+            }
+            isSending = true;
+        }
+        for (Batch batch = nextToSend(); batch != null; batch = nextToSend()) {
+            send(batch);
+        }
+    }
+
+    private synchronized Batch nextToSend() {
+        isSending = !closed.isEmpty();
+        return closed.poll();
     }
 
     private void send(Batch batch) {
@@ -115,7 +140,6 @@ public final class Batcher<T, R> {
     }
 
     private void answered(Batch batch) {
-        Batch next;
         synchronized (this) {
             if (!batch.equals(awaited)) {
                 return;
@@ -132,9 +156,8 @@ public final class Batcher<T, R> {
                 waiting.timer = scheduler.schedule(Duration.ofNanos(waitNanos), () -> sendIfOpen(waiting));
                 return;
             }
-            next = open;
             close();
         }
-        send(next);
+        sendClosed();
     }
 }

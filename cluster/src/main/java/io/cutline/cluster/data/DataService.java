@@ -275,7 +275,8 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
         if (replica == null) {
             return CompletableFuture.completedFuture(new GroupCalls.Reply.NotLeader());
         }
-        if (request.operation() instanceof GroupCalls.Operation.Apply) {
+        if (request.operation() instanceof GroupCalls.Operation.Apply
+                || request.operation() instanceof GroupCalls.Operation.Confirm) {
             return answer(replica, from, request);
         }
         try {

@@ -1,5 +1,6 @@
 package io.cutline.cluster.data;
 
+import io.cutline.cluster.ticket.Ticket;
 import io.cutline.cluster.witness.WitnessedEntry;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Mapping;
@@ -32,13 +33,17 @@ public final class GroupCalls {
     private GroupCalls() {}
 
     public sealed interface Leading {
+        /** @param count of the leader's line, for tickets */
         @Tag(0)
         record Yes(
                 long term,
                 long appliedIndex,
-                @Since(8) @Added(tag = 0, skippable = true) Optional<LeaderTime> now) implements Leading {
+                @Since(8) @Added(tag = 0, skippable = true) Optional<LeaderTime> now,
+                @Since(9) @Added(tag = 1, skippable = true) long count)
+                implements Leading {
+            /** For a model of a leader, which has no clock and no line. */
             public Yes(long term, long appliedIndex) {
-                this(term, appliedIndex, Optional.empty());
+                this(term, appliedIndex, Optional.of(new LeaderTime(term, 0)), Ticket.UNHEARD);
             }
         }
 
@@ -51,8 +56,10 @@ public final class GroupCalls {
      *
      * @param term it may take effect in this term only, so once a later leader is ready its fate is settled
      * @param afterIndex the log was committed this far before any attempt that may have arrived was sent
-     * @param expires a write is logged only before then, and its sender gives up only afterwards. Empty below wire level 8
-     * @param stale a write that arrives later is sent back, since its client may have gone meanwhile. Likewise
+     * @param expires a write is logged only before then, and its sender gives up only afterwards. So a write that has failed also comes
+     *     before later reads, cuts and writes of other documents, or never
+     * @param stale the same for a client that hangs up: a write that arrives later is sent back
+     * @param ticket keeps a write that has failed from replacing a later one, whatever the clocks do. Empty below wire level 9
      */
     public record Request(
             UUID group,
@@ -60,13 +67,20 @@ public final class GroupCalls {
             long afterIndex,
             Operation operation,
             @Since(8) @Added(tag = 0, skippable = true) Optional<LeaderTime> expires,
-            @Since(8) @Added(tag = 5, skippable = true) Optional<LeaderTime> stale) {
+            @Since(8) @Added(tag = 5, skippable = true) Optional<LeaderTime> stale,
+            @Since(9) @Added(tag = 6) Optional<Ticket> ticket) {
+        /** One that is never late. */
         Request(UUID group, long term, long afterIndex, Operation operation) {
-            this(group, term, afterIndex, operation, Optional.empty(), Optional.empty());
+            this(group, term, afterIndex, operation, endOf(term), endOf(term), Optional.empty());
+        }
+
+        private static Optional<LeaderTime> endOf(long term) {
+            return Optional.of(new LeaderTime(term, Long.MAX_VALUE / 2));
         }
     }
 
     public sealed interface Operation {
+        /** One without writes counts as a write of every document, so no write that had failed by then is logged after it. */
         @Tag(0)
         record Apply(UUID id, Mapping mapping, List<WriteEntry.ShardWrites> shards) implements Operation {
             /** Whether all that it does is let go of pins. */
@@ -75,6 +89,22 @@ public final class GroupCalls {
                         && shards.stream()
                                 .flatMap(shard -> shard.writes().stream())
                                 .allMatch(write -> write instanceof Write.Pinning pinning && pinning.letsGo());
+            }
+
+            public int writeCount() {
+                return shards.stream().mapToInt(shard -> shard.writes().size()).sum();
+            }
+
+            /** A hash of each write's id. */
+            int[] keys() {
+                int[] keys = new int[writeCount()];
+                int count = 0;
+                for (WriteEntry.ShardWrites shard : shards) {
+                    for (Write write : shard.writes()) {
+                        keys[count++] = write.id().hashCode();
+                    }
+                }
+                return keys;
             }
 
             public int bytes() {
@@ -87,6 +117,15 @@ public final class GroupCalls {
                 return bytes;
             }
         }
+
+        /**
+         * In place of an {@link Apply} that was sent back, and that the leader has kept.
+         *
+         * @param writeCount tells the attempts of one id apart, since writes are only ever left out
+         */
+        @Since(9)
+        @Tag(5)
+        record Confirm(UUID id, int writeCount) implements Operation {}
 
         /** @param mostBytes the largest document that the sender has room for, or 0 for any */
         @Tag(1)
@@ -106,30 +145,55 @@ public final class GroupCalls {
     }
 
     public sealed interface Reply {
-        /** @param reached the last entry that the result can rest on, for the sender to witness. Empty below wire level 9 */
+        /**
+         * @param reached the last entry that the result can rest on, for the sender to witness. Empty below wire level 9
+         * @param count of the leader's line, for tickets
+         */
         @Tag(0)
         record Done(
                 Result result,
                 long appliedIndex,
                 @Since(8) @Added(tag = 0, skippable = true) Optional<LeaderTime> now,
-                @Since(9) @Added(tag = 20, skippable = true) Optional<WitnessedEntry> reached)
+                @Since(9) @Added(tag = 20, skippable = true) Optional<WitnessedEntry> reached,
+                @Since(9) @Added(tag = 21, skippable = true) long count)
                 implements Reply {
-            Done(Result result, long appliedIndex, Optional<LeaderTime> now) {
-                this(result, appliedIndex, now, Optional.empty());
+            Done(Result result, long appliedIndex, LeaderTime now, long count) {
+                this(result, appliedIndex, Optional.of(now), Optional.empty(), count);
+            }
+
+            /** For a model of a leader, which has no clock and no line. */
+            Done(Result result, long appliedIndex) {
+                this(result, appliedIndex, Optional.empty(), Optional.empty(), Ticket.UNHEARD);
             }
 
             Done reaching(WitnessedEntry entry) {
-                return new Done(result, appliedIndex, now, Optional.of(entry));
-            }
-
-            Done(Result result, long appliedIndex) {
-                this(result, appliedIndex, Optional.empty());
+                return new Done(result, appliedIndex, now, Optional.of(entry), count);
             }
         }
 
-        /** This attempt had no effect, as the replica does not lead in that term, or the attempt has expired. Ask who leads. */
+        /** This attempt had no effect, as the replica does not lead in that term. Ask who does. Below wire level 9 it stands for {@link SendAgain} too. */
         @Tag(1)
         record NotLeader() implements Reply {}
+
+        /** This attempt had no effect, though the replica leads. The sender looks at its deadline and its clients, and goes on. */
+        @Since(9)
+        @Tag(4)
+        record SendAgain(Reason reason, LeaderTime now, long count) implements Reply {
+            @Since(9)
+            public enum Reason {
+                /** The write came late, or another has touched its documents since its ticket. A {@link Operation.Confirm} will do. */
+                @Tag(0)
+                UNCONFIRMED,
+                /** The leader no longer has the writes that were confirmed. */
+                @Tag(1)
+                NOT_KEPT,
+                @Tag(2)
+                EXPIRED,
+                /** A read would have passed a write that has failed, and is still in the log. */
+                @Tag(3)
+                BEHIND_A_FAILED_WRITE
+            }
+        }
 
         /** This attempt had no effect, as the leader does not remember as far back as {@code afterIndex}. */
         @Tag(2)

@@ -3,9 +3,12 @@ package io.cutline.cluster.data;
 import com.google.common.base.Suppliers;
 import io.cutline.cluster.data.GroupCalls.Operation;
 import io.cutline.cluster.data.GroupCalls.Reply;
+import io.cutline.cluster.data.GroupCalls.Reply.SendAgain.Reason;
 import io.cutline.cluster.data.GroupCalls.Request;
 import io.cutline.cluster.data.GroupCalls.Result;
 import io.cutline.cluster.data.RecentOutcomes.Recall;
+import io.cutline.cluster.ticket.Ticket;
+import io.cutline.cluster.ticket.TicketLine;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Mapping;
@@ -13,6 +16,7 @@ import io.cutline.core.rpc.AwakeClock;
 import io.cutline.core.rpc.OrderedSteps;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.wire.Codec;
+import io.cutline.core.wire.WireLevel;
 import io.cutline.metadata.LeaderTime;
 import io.cutline.metadata.OtherClocks;
 import io.cutline.raft.LeaderLog;
@@ -34,7 +38,6 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -44,13 +47,8 @@ final class GroupLeader {
     /** An entry costs three syncs and a dozen threads a wake-up, whatever its size, so under load they are this far apart. */
     private static final Duration MOST_WAIT_FOR_ENTRY = Duration.ofMillis(25);
 
-    /** Other writes pass one that waits for room. After this long its client may have hung up and sent one of them. */
+    /** Reads and other writes pass one that waits for room. After this long it is late, since its client may have sent one of them. */
     private static final Duration MOST_UNASKED_WAIT = Duration.ofSeconds(1);
-
-    /** With {@link #KEPT_NANOS_PER_BYTE}, the time to send a write again. Other wide documents wait meanwhile. */
-    private static final Duration KEEP_ROOM_FOR = Duration.ofSeconds(1);
-
-    private static final long KEPT_NANOS_PER_BYTE = 250;
 
     private final LeaderLog raft;
     private final GroupMachine machine;
@@ -65,8 +63,8 @@ final class GroupLeader {
     /** Requests of {@code submittedTerm} that were taken and are not answered yet. One whose fate is unknown stays. */
     private final Map<UUID, CompletableFuture<Reply>> submitted = new ConcurrentHashMap<>();
 
-    /** The room of requests that were sent back when they had got it, so that they need not wait again. */
-    private final Map<UUID, WriteGate.Verdict.Admitted> keptRooms = new ConcurrentHashMap<>();
+    private final TicketLine line;
+    private final KeptWrites sentBack;
 
     private final AtomicReference<Mapping> proposedMapping = new AtomicReference<>(Mapping.EMPTY);
 
@@ -80,18 +78,13 @@ final class GroupLeader {
 
     private final UndecidedWrites undecided = new UndecidedWrites();
 
-    private record Taken(Operation.Apply apply, LeaderTime came, Optional<LeaderTime> expires) {
-        /** Never for a request without an expiry: its sender may not look for its client before it sends it again. */
-        boolean isOlderThan(Duration age, LeaderTime at) {
-            return expires.isPresent() && new LeaderTime(came.leadership(), came.nanos() + age.toNanos()).isBefore(at);
+    private record Taken(Operation.Apply apply, LeaderTime expires) {
+        UUID id() {
+            return apply.id();
         }
 
         boolean isLiveAt(LeaderTime now) {
-            return expires.map(now::isBefore).orElse(true);
-        }
-
-        void ifItExpires(BiConsumer<UUID, LeaderTime> action) {
-            expires.ifPresent(end -> action.accept(apply.id(), end));
+            return now.isBefore(expires);
         }
     }
 
@@ -111,6 +104,8 @@ final class GroupLeader {
         this.scheduler = scheduler;
         awakeClock = scheduler.awakeClock();
         this.wallClock = wallClock;
+        line = new TicketLine(scheduler, machine::mayHoldTouches);
+        sentBack = new KeptWrites(scheduler);
         entries = entriesOf(submittedTerm);
     }
 
@@ -133,10 +128,15 @@ final class GroupLeader {
         return gate.isShortOfSpace();
     }
 
+    void trimTouches() {
+        line.trim();
+    }
+
     GroupCalls.Leading leading() {
         RaftReplica.Status status = raft.status();
         return status.role() == RaftReplica.Role.LEADER
-                ? new GroupCalls.Leading.Yes(status.term(), status.appliedIndex(), Optional.of(now(status.term())))
+                ? new GroupCalls.Leading.Yes(
+                        status.term(), status.appliedIndex(), Optional.of(now(status.term())), line.count())
                 : new GroupCalls.Leading.No();
     }
 
@@ -160,21 +160,23 @@ final class GroupLeader {
         long cameNanos = scheduler.nanoTime();
         BooleanSupplier passesAFailedWrite = () -> isRead && hadOverdueWrite(request.term(), cameNanos, cameNanos);
         if (passesAFailedWrite.getAsBoolean()) {
-            // Its sender tries again.
-            return lastCheck.apply(new Reply.NotLeader());
+            return lastCheck.apply(sendAgain(request.term(), Reason.BEHIND_A_FAILED_WRITE));
         }
         // A quorum's replies have their clocks in them. An only voter has to ask.
         return serve(
                 request,
                 reply -> otherClocks
                         .catchUpWith(cameNanos)
-                        .thenCompose(_ ->
-                                lastCheck.apply(passesAFailedWrite.getAsBoolean() ? new Reply.NotLeader() : reply)));
+                        .thenCompose(_ -> lastCheck.apply(
+                                passesAFailedWrite.getAsBoolean()
+                                        ? sendAgain(request.term(), Reason.BEHIND_A_FAILED_WRITE)
+                                        : reply)));
     }
 
     private CompletableFuture<Reply> serve(Request request, Function<Reply, CompletableFuture<Reply>> lastCheck) {
         return switch (request.operation()) {
-            case Operation.Apply apply -> write(request, apply).thenCompose(lastCheck);
+            case Operation.Apply apply -> write(request, apply.id()).thenCompose(lastCheck);
+            case Operation.Confirm confirm -> write(request, confirm.id()).thenCompose(lastCheck);
             case Operation.Get get -> read(request.term(), get, lastCheck);
             case Operation.GetMapping _ ->
                 reveal(request.term(), new Result.Mapped(machine.mapping())).thenCompose(lastCheck);
@@ -255,11 +257,11 @@ final class GroupLeader {
                 .thenCombine(
                         raft.confirmLeadership(term),
                         (_, stillLeads) -> stillLeads
-                                ? new Reply.Done(read, raft.status().appliedIndex(), Optional.of(now(term)))
+                                ? new Reply.Done(read, raft.status().appliedIndex(), now(term), line.count())
                                 : new Reply.NotLeader());
     }
 
-    private synchronized CompletableFuture<Reply> write(Request request, Operation.Apply apply) {
+    private synchronized CompletableFuture<Reply> write(Request request, UUID id) {
         if (request.term() < submittedTerm) {
             return CompletableFuture.completedFuture(new Reply.NotLeader());
         }
@@ -268,11 +270,11 @@ final class GroupLeader {
             submitted.clear();
             entries = entriesOf(submittedTerm);
         }
-        CompletableFuture<Reply> underWay = submitted.get(apply.id());
+        CompletableFuture<Reply> underWay = submitted.get(id);
         if (underWay != null) {
             return underWay.copy();
         }
-        return switch (machine.recent().recall(apply.id(), request.afterIndex())) {
+        return switch (machine.recent().recall(id, request.afterIndex())) {
             // A later leader's write is for that leader to reveal.
             case Recall.Applied(Outcome outcome)
             when outcome.position().term() > request.term() -> CompletableFuture.completedFuture(new Reply.NotLeader());
@@ -281,29 +283,35 @@ final class GroupLeader {
             case Recall.Forgotten _ ->
                 CompletableFuture.completedFuture(
                         new Reply.Forgotten(raft.status().appliedIndex()));
-            case Recall.NotApplied _
-            when request.stale()
-                    .filter(time -> time.isBefore(now(request.term())))
-                    .isPresent() -> CompletableFuture.completedFuture(new Reply.NotLeader());
-            case Recall.NotApplied _ -> submit(new Taken(apply, now(request.term()), request.expires()));
+            case Recall.NotApplied _ -> submit(request, id);
         };
     }
 
-    private CompletableFuture<Reply> submit(Taken taken) {
-        Operation.Apply apply = taken.apply();
+    private CompletableFuture<Reply> submit(Request request, UUID id) {
+        LeaderTime came = now(request.term());
+        if (!came.isBefore(request.expires().orElseThrow())) {
+            return CompletableFuture.completedFuture(sendAgain(request.term(), Reason.EXPIRED));
+        }
+        Optional<KeptWrites.Kept> kept = sentBack.take(id);
+        Optional<Operation.Apply> wanted = switch (request.operation()) {
+            case Operation.Confirm confirm ->
+                kept.map(KeptWrites.Kept::apply).filter(apply -> apply.writeCount() == confirm.writeCount());
+            case Operation whole -> Optional.of((Operation.Apply) whole);
+        };
+        if (wanted.isEmpty()) {
+            kept.ifPresent(other -> other.room().leave().run());
+            return CompletableFuture.completedFuture(sendAgain(request.term(), Reason.NOT_KEPT));
+        }
+        Operation.Apply apply = wanted.get();
         Batcher<Taken, Reply> ofItsTerm = entries;
-        WriteGate.Verdict kept = keptRooms.remove(apply.id());
-        CompletableFuture<WriteGate.Verdict> admission =
-                kept == null ? gate.admit(apply, machine) : CompletableFuture.completedFuture(kept);
+        CompletableFuture<WriteGate.Verdict> admission = kept.isEmpty()
+                ? gate.admit(apply, machine)
+                : CompletableFuture.completedFuture(kept.get().room());
         CompletableFuture<Reply> reply = admission.thenCompose(verdict -> switch (verdict) {
             case WriteGate.Verdict.Refused(ErrorCode code, String reason) ->
                 CompletableFuture.completedFuture(new Reply.Refused(code, reason));
-            case WriteGate.Verdict.Admitted room
-            when taken.isOlderThan(MOST_UNASKED_WAIT, now(taken.came().leadership())) -> sendBack(apply, room);
-            case WriteGate.Verdict.Admitted(Runnable leave) ->
-                ofItsTerm.add(taken, apply.bytes()).whenComplete((_, _) -> leave.run());
+            case WriteGate.Verdict.Admitted room -> lineUp(request, came, new KeptWrites.Kept(apply, room), ofItsTerm);
         });
-        UUID id = apply.id();
         submitted.put(id, reply);
         // The caller gets a dependent future, so that giving up on it leaves the request among the submitted.
         return reply.whenComplete((_, failure) -> {
@@ -316,16 +324,32 @@ final class GroupLeader {
                 .copy();
     }
 
-    /** Its sender looks for its client, and sends it again if that still waits. */
-    private CompletableFuture<Reply> sendBack(Operation.Apply apply, WriteGate.Verdict.Admitted room) {
-        UUID id = apply.id();
-        keptRooms.put(id, room);
-        scheduler.schedule(KEEP_ROOM_FOR.plusNanos(apply.bytes() * KEPT_NANOS_PER_BYTE), () -> {
-            if (keptRooms.remove(id, room)) {
-                room.leave().run();
+    /** Lets writes that have room on to their entry, or sends them back, so that their sender looks whether they are still wanted. */
+    private CompletableFuture<Reply> lineUp(
+            Request request, LeaderTime came, KeptWrites.Kept writes, Batcher<Taken, Reply> ofItsTerm) {
+        Operation.Apply apply = writes.apply();
+        int[] keys = apply.keys();
+        Supplier<CompletableFuture<Reply>> pass = () -> ofItsTerm
+                .add(new Taken(apply, request.expires().orElseThrow()), apply.bytes())
+                .whenComplete((_, _) -> writes.room().leave().run());
+        long lateNanos = came.nanos() - request.stale().orElseThrow().nanos();
+        boolean isLate = lateNanos > 0 || now(request.term()).nanos() - came.nanos() > MOST_UNASKED_WAIT.toNanos();
+        if (!isLate) {
+            Optional<CompletableFuture<Reply>> entered = request.ticket().isPresent()
+                    ? line.enter(apply.id(), request.ticket().get().number(), keys, pass)
+                    : Optional.of(line.enterUnchecked(apply.id(), keys, pass));
+            if (entered.isPresent()) {
+                return entered.get();
             }
-        });
-        return CompletableFuture.completedFuture(new Reply.NotLeader());
+        }
+        long roundTripNanos = request.ticket().map(Ticket::roundTripNanos).orElse(0L);
+        line.reserve(apply.id(), keys, roundTripNanos);
+        sentBack.keep(writes, Math.max(lateNanos, roundTripNanos));
+        return CompletableFuture.completedFuture(sendAgain(request.term(), Reason.UNCONFIRMED));
+    }
+
+    private Reply sendAgain(long term, Reason reason) {
+        return WireLevel.allows(9) ? new Reply.SendAgain(reason, now(term), line.count()) : new Reply.NotLeader();
     }
 
     /**
@@ -336,13 +360,13 @@ final class GroupLeader {
             long term, Supplier<TermClock> clock, OrderedSteps logging, List<Taken> taken) {
         LeaderTime before = now(term);
         // Before the peers are asked, or a stop after that would let a read pass.
-        taken.stream().filter(each -> each.isLiveAt(before)).forEach(each -> each.ifItExpires(undecided::add));
+        taken.stream().filter(each -> each.isLiveAt(before)).forEach(each -> undecided.add(each.id(), each.expires()));
         return logging.after(
                 otherClocks.vouchForLeader(scheduler.nanoTime(), raft.confirmLeadership(term)), vouched -> {
                     if (vouched) {
                         return appendLive(term, clock, taken);
                     }
-                    taken.forEach(each -> each.ifItExpires(undecided::remove));
+                    taken.forEach(each -> undecided.remove(each.id(), each.expires()));
                     return CompletableFuture.completedFuture(
                             Collections.<Reply>nCopies(taken.size(), new Reply.NotLeader()));
                 });
@@ -358,17 +382,19 @@ final class GroupLeader {
                     .filter(each -> each.isLiveAt(now))
                     .map(Taken::apply)
                     .toList();
-            taken.stream().filter(each -> !each.isLiveAt(now)).forEach(each -> each.ifItExpires(undecided::remove));
+            taken.stream()
+                    .filter(each -> !each.isLiveAt(now))
+                    .forEach(each -> undecided.remove(each.id(), each.expires()));
             logged = live.isEmpty()
                     ? CompletableFuture.completedFuture(List.of())
                     : append(term, clock.get().millisAt(awakeClock.nanoTime()), live);
         }
-        CompletableFuture<List<Reply>> decided = logged.whenComplete((_, _) ->
-                taken.forEach(each -> each.ifItExpires((id, end) -> undecided.decide(id, end, now(term)))));
+        CompletableFuture<List<Reply>> decided = logged.whenComplete(
+                (_, _) -> taken.forEach(each -> undecided.decide(each.id(), each.expires(), now(term))));
         return decided.thenApply(ofLive -> {
             Iterator<Reply> next = ofLive.iterator();
             List<Reply> replies = new ArrayList<>();
-            taken.forEach(each -> replies.add(each.isLiveAt(now) ? next.next() : new Reply.NotLeader()));
+            taken.forEach(each -> replies.add(each.isLiveAt(now) ? next.next() : sendAgain(term, Reason.EXPIRED)));
             return replies;
         });
     }
@@ -403,6 +429,6 @@ final class GroupLeader {
 
     private Reply done(long term, Outcome outcome) {
         return new Reply.Done(
-                new Result.Written(outcome.results()), outcome.position().index(), Optional.of(now(term)));
+                new Result.Written(outcome.results()), outcome.position().index(), now(term), line.count());
     }
 }

@@ -3,6 +3,7 @@ package io.cutline.cluster.data;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.disk.Durable;
+import io.cutline.core.memory.Shares;
 import io.cutline.core.memory.Turns;
 import io.cutline.core.wire.Codec;
 import io.cutline.metadata.GroupInfo;
@@ -53,6 +54,7 @@ final class GroupMachine implements Machine, AutoCloseable {
     private final Timeline timeline;
     private final Turns turns;
     private final RecentOutcomes recent;
+    private final Shares.Share touches;
     private final Refusals refusals;
     /** The requests for which this replica has reserved room, as their leader. */
     private final Set<UUID> withRoom = ConcurrentHashMap.newKeySet();
@@ -60,6 +62,7 @@ final class GroupMachine implements Machine, AutoCloseable {
     private volatile GroupFiles files;
     private volatile Mapping mapping;
     private Position applied;
+    private boolean isClosed;
     private volatile LogLineage lineage;
     private final AtomicLong appliedBytes = new AtomicLong();
 
@@ -74,6 +77,7 @@ final class GroupMachine implements Machine, AutoCloseable {
         this.timeline = timeline;
         this.turns = memory.entries();
         this.recent = new RecentOutcomes(memory.outcomes());
+        this.touches = memory.touches().newShare();
         this.refusals = new Refusals(folder);
         if (Files.exists(replaced) && !Files.exists(current)) {
             // A crash cut an install short between its two moves.
@@ -257,6 +261,13 @@ final class GroupMachine implements Machine, AutoCloseable {
         return recent;
     }
 
+    /** Notes what its leader's memory of touched keys takes, and says whether it may keep that. */
+    boolean mayHoldTouches(long bytes) {
+        synchronized (touches) {
+            return isClosed ? bytes == 0 : touches.resize(bytes);
+        }
+    }
+
     /** See {@link Checkpoints.Target#appliedBytes}. */
     long appliedBytes() {
         return appliedBytes.get();
@@ -300,6 +311,10 @@ final class GroupMachine implements Machine, AutoCloseable {
     @Override
     public void close() {
         recent.forgetAll();
+        synchronized (touches) {
+            isClosed = true;
+            touches.resize(0);
+        }
         files.close();
     }
 }

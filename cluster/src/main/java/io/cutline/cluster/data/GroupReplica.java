@@ -177,6 +177,7 @@ public final class GroupReplica implements Replica, Checkpoints.Target {
 
     void trimOutcomes() {
         machine.recent().trim();
+        leader.trimTouches();
     }
 
     Shard shard(int number) {

@@ -39,6 +39,9 @@ final class LeaderSearch {
     /** Not at the first, since a leader that a whole cluster is joining at once could not bear their pings too. */
     private static final int SILENCES_OF_A_BROKEN_LINK = 3;
 
+    /** A change takes twice as long as a poll, and the news of it as long again, all within the patience for a change. */
+    private static final Duration MOST_SLOWNESS = MetadataClient.CHANGE_PATIENCE.dividedBy(4);
+
     /** What the polls are for. */
     interface View {
         ClusterState state();
@@ -52,6 +55,13 @@ final class LeaderSearch {
         CompletableFuture<Void> ask(String node, Duration timeout);
     }
 
+    /** A node to send calls to, and how long it took over a poll if that was too long. */
+    record Callee(String node, Duration slowness) {
+        Duration timeoutFor(Duration usual) {
+            return usual.plus(slowness.multipliedBy(2));
+        }
+    }
+
     private final NodeInfo self;
     private final Transport transport;
     private final Scheduler scheduler;
@@ -60,6 +70,10 @@ final class LeaderSearch {
     private final Lease lease;
     private final Lease writeLease;
     private volatile Optional<String> leader = Optional.empty();
+
+    /** One that answers only patient polls, as over very slow links. */
+    private volatile Optional<Callee> slowLeader = Optional.empty();
+
     private volatile Consumer<String> watch = _ -> {};
     private volatile IntSupplier unlisted = () -> 0;
 
@@ -123,6 +137,12 @@ final class LeaderSearch {
         return leader;
     }
 
+    /** The leader, or else a node that has lately answered as the leader, though too slowly for a poll. */
+    Optional<Callee> callee() {
+        Optional<Callee> slow = slowLeader;
+        return leader.map(node -> new Callee(node, Duration.ZERO)).or(() -> slow);
+    }
+
     MembershipTimeouts pace() {
         ClusterState state = view.state();
         boolean isAhead = state.nodes().size() <= MembershipTimeouts.CROWD && isInAThrong();
@@ -173,6 +193,7 @@ final class LeaderSearch {
     /** Gives the pause before the next poll. */
     private Duration answeredBy(String node, List<String> candidates, long askedNanos) {
         leader = Optional.of(node);
+        slowLeader = Optional.empty();
         lastLeader = leader;
         toldNanos = askedNanos;
         silent = Optional.empty();
@@ -294,8 +315,17 @@ final class LeaderSearch {
      */
     private void askPatiently(String node) {
         if (askedPatiently.add(node)) {
+            long askedNanos = scheduler.nanoTime();
             view.ask(node, MetadataClient.CHANGE_PATIENCE)
-                    .whenCompleteAsync((_, _) -> askedPatiently.remove(node), scheduler);
+                    .whenCompleteAsync(
+                            (_, failure) -> {
+                                askedPatiently.remove(node);
+                                Duration took = Duration.ofNanos(scheduler.nanoTime() - askedNanos);
+                                slowLeader = failure == null && took.compareTo(MOST_SLOWNESS) <= 0
+                                        ? Optional.of(new Callee(node, took))
+                                        : slowLeader.filter(slow -> !slow.node().equals(node));
+                            },
+                            scheduler);
         }
     }
 

@@ -1,6 +1,7 @@
 package io.cutline.cluster.meta;
 
 import io.cutline.cluster.disk.DiskRoom;
+import io.cutline.cluster.ticket.Ticket;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.wire.Added;
 import io.cutline.core.wire.Since;
@@ -81,6 +82,28 @@ final class MetadataCalls {
     /** That a node is alive, though its polls of this leader fail. It earns no lease. */
     record Word(String leader, NodeInfo node) {}
 
+    /** Asks for a place among the changes. See {@link Ticket#roundTripNanos}. */
+    @Since(9)
+    record Reservation(UUID request, long roundTripNanos) {}
+
+    /** The number of the ticket for that place, and the leader's time. */
+    @Since(9)
+    record Reserved(long number, LeaderTime now) {}
+
+    @Since(9)
+    record Proposal(MetadataMachine.Request request, Ticket ticket) {}
+
+    /**
+     * Whether a command goes through the leader's line, where any two conflict. Nodes' reports of their replicas do not: there may be
+     * thousands at once, no client makes them, and each names the state that it is about.
+     */
+    static boolean takesATicket(Command command) {
+        return !(command instanceof Command.ChangeGroups
+                || command instanceof Command.NoteStops
+                || command instanceof Command.Resume
+                || command instanceof Command.NoteLoss);
+    }
+
     sealed interface StateUpdate {}
 
     @Tag(0)
@@ -107,6 +130,15 @@ final class MetadataCalls {
     /** Answered at once, after a quorum has confirmed the leader. */
     static final Rpc<Sync, StateUpdate> SYNC = Rpc.of("meta.current", Rpc.Lane.CONTROL, Sync.class, StateUpdate.class);
 
+    /** Answered at once. */
+    static final Rpc<Reservation, Reserved> RESERVE =
+            Rpc.of("meta.reserve", Rpc.Lane.CONTROL, Reservation.class, Reserved.class);
+
+    /** Fails, with no effect, if another change has passed this one since its ticket. */
+    static final Rpc<Proposal, MetadataMachine.Outcome> PROPOSE =
+            Rpc.of("meta.propose", Rpc.Lane.CONTROL, Proposal.class, MetadataMachine.Outcome.class);
+
+    /** For a command that takes no ticket, and for any below wire level 9. */
     static final Rpc<MetadataMachine.Request, MetadataMachine.Outcome> SUBMIT =
             Rpc.of("meta.submit", Rpc.Lane.CONTROL, MetadataMachine.Request.class, MetadataMachine.Outcome.class);
 

@@ -1,6 +1,7 @@
 package io.cutline.cluster.meta;
 
 import io.cutline.cluster.disk.DiskRoom;
+import io.cutline.cluster.ticket.Ticket;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.AwakeClock;
@@ -31,7 +32,6 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -157,7 +157,7 @@ public final class MetadataClient implements MetadataView {
         ClusterState state = state();
         boolean isAlone = state.metadata().hosts().equals(List.of(self.name()))
                 && state.nodes().keySet().stream().allMatch(self.name()::equals);
-        return WireLevel.allows(8) && !isAlone ? self : self.withIncarnation(Optional.empty());
+        return isAlone ? self.withIncarnation(Optional.empty()) : self;
     }
 
     /** Completes when the state lists this node at its present addresses. */
@@ -299,45 +299,90 @@ public final class MetadataClient implements MetadataView {
     }
 
     private CompletableFuture<Optional<Long>> submit(Command command, BooleanSupplier isFresh, Duration timeout) {
-        UUID id = UUID.randomUUID();
-        long deadlineNanos = scheduler.nanoTime() + CHANGE_PATIENCE.toNanos();
-        ClientPresence asker = ClientPresence.current();
-        long knownVersion = Math.max(1, state().version());
-        AtomicBoolean wasSent = new AtomicBoolean();
+        Change change = new Change(command, isFresh, timeout);
         CompletableFuture<Optional<MetadataMachine.Outcome>> reply = new CompletableFuture<>();
         Scheduler.Timer timer = scheduler.schedule(CHANGE_PATIENCE, () -> reply.complete(Optional.empty()));
         reply.whenComplete((_, _) -> timer.cancel());
-        attempt(
-                node -> isStillAskedFor(asker, node, timeout).thenCompose(isAskedFor -> {
-                    if (!isAskedFor || !isFresh.getAsBoolean()) {
-                        return CompletableFuture.completedFuture(Optional.empty());
-                    }
-                    // A client may hang up at any time, so what is sent for one lasts only as long as this attempt.
-                    long spareNanos = asker.equals(ClientPresence.THE_NODE)
-                            ? 0
-                            : Math.max(0, deadlineNanos - scheduler.nanoTime() - timeout.toNanos());
-                    var request = new MetadataMachine.Request(
-                            id,
-                            command,
-                            0,
-                            Optional.of(timePassedBy(node, deadlineNanos - spareNanos)),
-                            wasSent.getAndSet(true) ? knownVersion : 0);
-                    return transport
-                            .call(node, MetadataCalls.SUBMIT, request, timeout)
-                            .thenApply(Optional::of);
-                }),
-                reply);
+        attempt(leader -> change.attempt(leader, reply::isDone), reply);
         return reply.thenApply(outcome -> outcome.map(MetadataClient::versionOf));
     }
 
-    /** The leader must answer first, or the change could wait in a broken link while its client gives up. */
-    private CompletableFuture<Boolean> isStillAskedFor(ClientPresence asker, String leader, Duration timeout) {
-        return asker.equals(ClientPresence.THE_NODE)
-                ? CompletableFuture.completedFuture(true)
-                : transport
-                        .call(leader, MetadataCalls.SYNC, syncFrom(versionedState), timeout)
-                        .thenCompose(_ -> asker.presence().get())
-                        .thenApplyAsync(isPresent -> isPresent, scheduler);
+    /**
+     * One command on its way. Each attempt hears from the leader, looks whether the command is still wanted, and only then sends it. What
+     * it hears is a {@link Ticket}, so no change that is made once this one has failed, or its client has gone, can be undone by it.
+     */
+    private final class Change {
+        private final UUID id = UUID.randomUUID();
+        private final long deadlineNanos = scheduler.nanoTime() + CHANGE_PATIENCE.toNanos();
+        private final ClientPresence asker = ClientPresence.current();
+        private final long knownVersion = Math.max(1, state().version());
+        private final Command command;
+        private final BooleanSupplier isFresh;
+        private final Duration usualTimeout;
+        private volatile boolean wasSent;
+        private volatile long roundTripNanos;
+
+        Change(Command command, BooleanSupplier isFresh, Duration usualTimeout) {
+            this.command = command;
+            this.isFresh = isFresh;
+            this.usualTimeout = usualTimeout;
+        }
+
+        /** Gives nothing if the command is no longer wanted. */
+        CompletableFuture<Optional<MetadataMachine.Outcome>> attempt(
+                LeaderSearch.Callee leader, BooleanSupplier hasFailed) {
+            long beganNanos = scheduler.nanoTime();
+            Duration timeout = leader.timeoutFor(usualTimeout);
+            return hearFrom(leader.node(), timeout)
+                    .thenCompose(number -> asker.presence()
+                            .get()
+                            .thenComposeAsync(
+                                    isPresent -> {
+                                        if (!isPresent || hasFailed.getAsBoolean() || !isFresh.getAsBoolean()) {
+                                            return CompletableFuture.completedFuture(Optional.empty());
+                                        }
+                                        roundTripNanos = scheduler.nanoTime() - beganNanos;
+                                        return send(leader.node(), number, timeout)
+                                                .thenApply(Optional::of);
+                                    },
+                                    scheduler));
+        }
+
+        /** Below wire level 9 it has no ticket. The leader still answers first, or a change could wait in a broken link while its client gives up. */
+        private CompletableFuture<Optional<Long>> hearFrom(String leader, Duration timeout) {
+            if (WireLevel.allows(9) && MetadataCalls.takesATicket(command)) {
+                return transport
+                        .call(leader, MetadataCalls.RESERVE, new MetadataCalls.Reservation(id, roundTripNanos), timeout)
+                        .thenApply(reserved -> {
+                            leaderTimes.put(leader, new LeaderTime.Heard(reserved.now(), awakeClock.nanoTime()));
+                            return Optional.of(reserved.number());
+                        });
+            }
+            return asker.equals(ClientPresence.THE_NODE)
+                    ? CompletableFuture.completedFuture(Optional.empty())
+                    : transport
+                            .call(leader, MetadataCalls.SYNC, syncFrom(versionedState), timeout)
+                            .thenApply(_ -> Optional.empty());
+        }
+
+        private CompletableFuture<MetadataMachine.Outcome> send(
+                String leader, Optional<Long> ticket, Duration timeout) {
+            // A client may hang up at any time, and then read or write documents. So what is sent for one lasts only as
+            // long as this attempt.
+            long spareNanos = asker.equals(ClientPresence.THE_NODE)
+                    ? 0
+                    : Math.max(0, deadlineNanos - scheduler.nanoTime() - timeout.toNanos());
+            var request = new MetadataMachine.Request(
+                    id,
+                    command,
+                    0,
+                    Optional.of(timePassedBy(leader, deadlineNanos - spareNanos)),
+                    wasSent ? knownVersion : 0);
+            wasSent = true;
+            return ticket.map(number -> new MetadataCalls.Proposal(request, new Ticket(number, roundTripNanos)))
+                    .map(proposal -> transport.call(leader, MetadataCalls.PROPOSE, proposal, timeout))
+                    .orElseGet(() -> transport.call(leader, MetadataCalls.SUBMIT, request, timeout));
+        }
     }
 
     private LeaderTime timePassedBy(String leader, long ownNanos) {
@@ -397,8 +442,12 @@ public final class MetadataClient implements MetadataView {
         CompletableFuture<Void> done = new CompletableFuture<>();
         awakeClock.onceAt(awakeClock.nanoTime() + Lease.surelyLapsed(length).toNanos(), () -> done.complete(null));
         attempt(
-                node -> transport
-                        .call(node, haveAllHeard, news, MetadataCalls.SPREAD_LIMIT.plusSeconds(1))
+                leader -> transport
+                        .call(
+                                leader.node(),
+                                haveAllHeard,
+                                news,
+                                leader.timeoutFor(MetadataCalls.SPREAD_LIMIT.plusSeconds(1)))
                         .thenAccept(known -> {
                             if (!known) {
                                 throw ErrorCode.UNAVAILABLE.error("a node with a lease has yet to hear of the change");
@@ -412,17 +461,18 @@ public final class MetadataClient implements MetadataView {
         CompletableFuture<R> reply = new CompletableFuture<>();
         Scheduler.Timer timer = scheduler.schedule(patience, () -> reply.completeExceptionally(noAnswer(patience)));
         reply.whenComplete((_, _) -> timer.cancel());
-        attempt(node -> transport.call(node, rpc, request, timeout), reply);
+        attempt(leader -> transport.call(leader.node(), rpc, request, leader.timeoutFor(timeout)), reply);
         return reply;
     }
 
-    private <R> void attempt(Function<String, CompletableFuture<R>> call, CompletableFuture<R> reply) {
+    private <R> void attempt(Function<LeaderSearch.Callee, CompletableFuture<R>> call, CompletableFuture<R> reply) {
         if (reply.isDone()) {
             return;
         }
         Runnable again = () -> scheduler.schedule(search.callPause(), () -> attempt(call, reply));
-        leader().ifPresentOrElse(
-                        node -> call.apply(node).whenComplete((value, failure) -> {
+        search.callee()
+                .ifPresentOrElse(
+                        leader -> call.apply(leader).whenComplete((value, failure) -> {
                             if (failure == null) {
                                 reply.complete(value);
                             } else {

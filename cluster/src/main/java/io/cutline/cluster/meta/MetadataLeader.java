@@ -4,12 +4,12 @@ import io.cutline.cluster.placement.Disks;
 import io.cutline.cluster.placement.PlacementPlanner;
 import io.cutline.cluster.placement.Rooms;
 import io.cutline.cluster.placement.StalledIndices;
+import io.cutline.cluster.ticket.TicketLine;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.OrderedSteps;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Scheduler;
-import io.cutline.core.wire.WireLevel;
 import io.cutline.metadata.ClusterState;
 import io.cutline.metadata.GroupChange;
 import io.cutline.metadata.Holder;
@@ -40,6 +40,9 @@ final class MetadataLeader {
 
     static final Duration TICK = Duration.ofMillis(100);
 
+    /** Any two changes conflict. */
+    private static final int[] ONE_KEY = {1};
+
     /** A call that is answered once {@code ready} holds, or at its deadline. */
     private record Held(BooleanSupplier ready, long deadlineNanos, CompletableFuture<Rpc.Empty> released) {
         boolean releaseIfDue(long nowNanos) {
@@ -56,6 +59,7 @@ final class MetadataLeader {
     private final MetadataReplica replica;
     private final long term;
     private final Scheduler scheduler;
+    private final TicketLine line;
     private final OrderedSteps logging;
     private final Duration rebuildAfter;
     private final Absences absences;
@@ -100,6 +104,7 @@ final class MetadataLeader {
         this.replica = replica;
         this.term = term;
         this.scheduler = scheduler;
+        line = new TicketLine(scheduler, _ -> true);
         logging = new OrderedSteps(scheduler);
         this.rebuildAfter = rebuildAfter;
         this.absences = absences;
@@ -246,7 +251,25 @@ final class MetadataLeader {
         }
     }
 
+    CompletableFuture<MetadataCalls.Reserved> reserve(MetadataCalls.Reservation asked) {
+        line.reserve(asked.request(), ONE_KEY, asked.roundTripNanos());
+        return CompletableFuture.completedFuture(new MetadataCalls.Reserved(line.count(), time()));
+    }
+
+    CompletableFuture<MetadataMachine.Outcome> propose(MetadataCalls.Proposal proposed) {
+        MetadataMachine.Request request = proposed.request();
+        return line.enter(request.id(), proposed.ticket().number(), ONE_KEY, () -> logOnceVouched(request))
+                // Not a refusal, which would say that no earlier attempt was applied.
+                .orElseThrow(() -> ErrorCode.UNAVAILABLE.error("another change has come since this one's ticket"));
+    }
+
     CompletableFuture<MetadataMachine.Outcome> submit(MetadataMachine.Request request) {
+        return MetadataCalls.takesATicket(request.command())
+                ? line.enterUnchecked(request.id(), ONE_KEY, () -> logOnceVouched(request))
+                : logOnceVouched(request);
+    }
+
+    private CompletableFuture<MetadataMachine.Outcome> logOnceVouched(MetadataMachine.Request request) {
         return logging.after(otherClocks.vouchForLeader(scheduler.nanoTime(), sharedCheck()), vouched -> {
             requireConfirmed(vouched && stillLeads() && isReady());
             return logIfLive(request);
@@ -393,9 +416,7 @@ final class MetadataLeader {
                 change.from().readers(),
                 change.to().planned()));
         return new Command.ChangeGroups(
-                WireLevel.allows(8)
-                        ? changes.stream().map(GroupChange::asNewPlan).toList()
-                        : changes);
+                changes.stream().map(GroupChange::asNewPlan).toList());
     }
 
     /**

@@ -90,6 +90,8 @@ public final class MetadataService implements MetadataBlob, TestimonyLog {
                 (leading, sync) -> hear(leading, Optional.of(sync.witness()))
                         .map(CompletableFuture::completedFuture)
                         .orElseGet(() -> ready(leading).sync(sync.held())));
+        serve(transport, MetadataCalls.RESERVE, MetadataLeader::reserve);
+        serve(transport, MetadataCalls.PROPOSE, MetadataLeader::propose);
         serve(transport, MetadataCalls.SUBMIT, MetadataLeader::submit);
         serve(transport, MetadataCalls.SPREAD, MetadataLeader::spread);
         serve(transport, MetadataCalls.SPREAD_TO_LEASED, MetadataLeader::spreadToLeased);

@@ -97,6 +97,10 @@ public final class Documents {
         return context.witness();
     }
 
+    public LeaderCall.Counts counts() {
+        return context.counts();
+    }
+
     /** Indices and groups come and go. A batcher that is forgotten still sees its own writes to the end. */
     private void forgetUnused() {
         calls.clear();
@@ -253,6 +257,14 @@ public final class Documents {
     /** Puts the index's mapping in each group's log, so that every later write is parsed by it, whichever node sends it. */
     public CompletableFuture<Void> pushMapping(IndexInfo index) {
         return forEachGroup(index, group -> apply(index, group, List.of())).thenAccept(_ -> {});
+    }
+
+    /**
+     * Completes once each write to this index that has failed so far, or whose client has hung up, is applied or never will be. An entry
+     * without writes does that, since it counts as a write of every document.
+     */
+    public CompletableFuture<Void> settleFailedWrites(IndexInfo index) {
+        return pushMapping(index);
     }
 
     /** Begins an epoch of a shard's numbers. The result is a conflict if another node's came first. */

@@ -41,10 +41,10 @@ public final class LeaderCache {
     /** When a cluster is overloaded every call is slow, and polling for all of them would keep it so. */
     private static final Duration OVERLOADED_GAP = Duration.ofMillis(200);
 
-    /** A node that said that it led in this term, and had applied the log this far. It tells no time below wire level 8. */
-    record Leader(String node, long term, long appliedIndex, Optional<LeaderTime.Heard> time) {
+    /** A node that said that it led in this term, had applied the log this far, and had counted so many requests in its line. */
+    record Leader(String node, long term, long appliedIndex, LeaderTime.Heard time, long count) {
         Leader havingApplied(long index) {
-            return new Leader(node, term, index, time);
+            return new Leader(node, term, index, time, count);
         }
     }
 
@@ -55,7 +55,6 @@ public final class LeaderCache {
     private final PeerHealth health;
     private final AwakeClock awakeClock;
     private final Map<UUID, Leader> known = new HashMap<>();
-    private final Map<String, Long> replyNanos = new HashMap<>();
     private final Map<UUID, Map<String, Polls>> polls = new HashMap<>();
     private final SetMultimap<UUID, Waiter> waiters = LinkedHashMultimap.create();
 
@@ -78,28 +77,30 @@ public final class LeaderCache {
         return Optional.ofNullable(known.get(group));
     }
 
-    /** How long that node took for its last reply to a write or a read. */
-    long replyNanos(String node) {
-        return replyNanos.getOrDefault(node, 0L);
-    }
-
-    void replied(String node, long afterNanos) {
-        replyNanos.put(node, afterNanos);
-    }
-
     Timings timings() {
         return health.timings();
     }
 
     /** Notes a reply to a write or a read. Whatever else waits for that leader has no reason to look for another. */
     void answered(UUID group, Leader leader, GroupCalls.Reply.Done reply) {
-        heard(group, new Leader(leader.node(), leader.term(), reply.appliedIndex(), justHeard(reply.now())));
+        LeaderTime.Heard time = reply.now().map(this::justHeard).orElse(leader.time());
+        answered(group, new Leader(leader.node(), leader.term(), reply.appliedIndex(), time, reply.count()));
+    }
+
+    /** The same, for an attempt that was sent back. */
+    void answered(UUID group, Leader leader, GroupCalls.Reply.SendAgain reply) {
+        long appliedIndex = of(group).orElse(leader).appliedIndex();
+        answered(group, new Leader(leader.node(), leader.term(), appliedIndex, justHeard(reply.now()), reply.count()));
+    }
+
+    private void answered(UUID group, Leader leader) {
+        heard(group, leader);
         ofQuietLeaders.waiting.remove(group);
         ofAnsweringLeaders.waiting.remove(group);
     }
 
-    private Optional<LeaderTime.Heard> justHeard(Optional<LeaderTime> said) {
-        return said.map(time -> new LeaderTime.Heard(time, awakeClock.nanoTime()));
+    private LeaderTime.Heard justHeard(LeaderTime said) {
+        return new LeaderTime.Heard(said, awakeClock.nanoTime());
     }
 
     private void heard(UUID group, Leader leader) {
@@ -210,7 +211,12 @@ public final class LeaderCache {
                                 if (reply instanceof GroupCalls.Leading.Yes yes) {
                                     heard(
                                             group,
-                                            new Leader(node, yes.term(), yes.appliedIndex(), justHeard(yes.now())));
+                                            new Leader(
+                                                    node,
+                                                    yes.term(),
+                                                    yes.appliedIndex(),
+                                                    justHeard(yes.now().orElseThrow()),
+                                                    yes.count()));
                                 }
                             },
                             scheduler);

@@ -2,12 +2,15 @@ package io.cutline.cluster.write;
 
 import io.cutline.cluster.data.GroupCalls;
 import io.cutline.cluster.data.GroupCalls.Reply;
+import io.cutline.cluster.data.GroupCalls.Reply.SendAgain.Reason;
+import io.cutline.cluster.ticket.Ticket;
 import io.cutline.cluster.witness.Witness;
 import io.cutline.cluster.write.LeaderCache.Leader;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.AwakeClock;
 import io.cutline.core.rpc.Scheduler;
+import io.cutline.core.wire.WireLevel;
 import io.cutline.metadata.GroupInfo;
 import io.cutline.metadata.IndexInfo;
 import io.cutline.metadata.LeaderTime;
@@ -22,6 +25,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 
 /**
@@ -30,6 +34,9 @@ import java.util.function.Supplier;
  * <p>Sending a write again is safe. Each attempt names one term, a leader takes an id once in its term, and a later
  * leader has applied all that earlier terms ever will, so it knows whether the write took effect. Each attempt expires before
  * the call gives up for want of an answer, so a write that has failed is logged before any that is sent afterwards, or never.
+ *
+ * <p>That order rests on clocks, and the order of one document's writes does not: each attempt has a {@link Ticket}. It is the leader's count
+ * as it was known before the call last looked at its deadline and its clients.
  */
 public final class LeaderCall {
     private static final Duration GIVE_UP_AFTER = Duration.ofSeconds(20);
@@ -37,18 +44,27 @@ public final class LeaderCall {
     /** How much longer than usual an attempt may take to arrive. One that has waited in a broken link may have lost its client. */
     private static final Duration MOST_DELAY = Duration.ofSeconds(2);
 
-    /** Over a narrow link, a large request has no time to be sent twice. */
-    private static final long NANOS_PER_BYTE = 2000;
-
     /** How often to look for a new leader while the old one, which may be paused or cut off, has not answered. */
     private static final Duration WATCH_EVERY = Duration.ofMillis(200);
 
     /** Among small nodes a write takes longer, and each poll costs more. */
     private static final Duration WATCH_SPARINGLY_EVERY = Duration.ofMillis(500);
 
+    /** How many calls have got their results, and how often a leader has sent an attempt back. */
+    public record Counts(LongAdder done, LongAdder sentBack) {}
+
     /** What all calls from one node share. */
     public record Context(
-            Relays relays, Scheduler scheduler, MetadataView catalog, LeaderCache leaders, Witness witness) {}
+            Relays relays,
+            Scheduler scheduler,
+            MetadataView catalog,
+            LeaderCache leaders,
+            Witness witness,
+            Counts counts) {
+        public Context(Relays relays, Scheduler scheduler, MetadataView catalog, LeaderCache leaders, Witness witness) {
+            this(relays, scheduler, catalog, leaders, witness, new Counts(new LongAdder(), new LongAdder()));
+        }
+    }
 
     /** When an attempt expires, and a reading of this node's {@link AwakeClock} by which it has. */
     private record Expiry(LeaderTime time, long awakeNanos) {
@@ -63,15 +79,19 @@ public final class LeaderCall {
     private final Context context;
     private final IndexInfo index;
     private final GroupInfo group;
-    private final Supplier<CompletableFuture<GroupCalls.Operation>> afterWait;
+    private final Supplier<CompletableFuture<GroupCalls.Operation>> look;
     private final CompletableFuture<GroupCalls.Result> result = new CompletableFuture<>();
     private final long deadlineNanos;
     private GroupCalls.Operation operation;
     /** The index's, at the last attempt. */
     private int epoch;
 
-    private boolean hasWaited;
-    private long slowestReplyNanos;
+    /** How long the last attempt that was answered took, from the look before it. */
+    private long roundTripNanos;
+
+    /** The term of a leader that has just sent the operation back, and kept it. */
+    private OptionalLong keptIn = OptionalLong.empty();
+
     private Duration retryPause = Duration.ofMillis(2);
     private String lastProblem = "it has no leader";
 
@@ -86,8 +106,8 @@ public final class LeaderCall {
             IndexInfo index,
             GroupInfo group,
             GroupCalls.Operation operation,
-            Supplier<CompletableFuture<GroupCalls.Operation>> afterWait) {
-        this.afterWait = afterWait;
+            Supplier<CompletableFuture<GroupCalls.Operation>> look) {
+        this.look = look;
         this.context = context;
         this.index = index;
         this.epoch = index.epoch();
@@ -102,14 +122,14 @@ public final class LeaderCall {
         return start(context, index, group, operation, () -> CompletableFuture.completedFuture(operation));
     }
 
-    /** @param afterWait gives what is still wanted of the operation, or fails the call */
+    /** @param look is asked before each attempt. It gives what is still wanted of the operation, or fails the call */
     public static CompletableFuture<GroupCalls.Result> start(
             Context context,
             IndexInfo index,
             GroupInfo group,
             GroupCalls.Operation operation,
-            Supplier<CompletableFuture<GroupCalls.Operation>> afterWait) {
-        LeaderCall call = new LeaderCall(context, index, group, operation, afterWait);
+            Supplier<CompletableFuture<GroupCalls.Operation>> look) {
+        LeaderCall call = new LeaderCall(context, index, group, operation, look);
         context.scheduler().execute(call::attempt);
         return call.result;
     }
@@ -141,13 +161,8 @@ public final class LeaderCall {
     }
 
     private void send(Leader leader) {
-        if (!hasWaited) {
-            hasWaited = true;
-            sendNow(leader);
-            return;
-        }
-        afterWait
-                .get()
+        long lookedNanos = context.scheduler().nanoTime();
+        look.get()
                 .whenCompleteAsync(
                         (wanted, failure) -> {
                             if (failure != null) {
@@ -155,29 +170,32 @@ public final class LeaderCall {
                             } else if (timeLeft().isNegative()) {
                                 giveUpOnceExpired();
                             } else {
+                                boolean isKept =
+                                        keptIn.equals(OptionalLong.of(leader.term())) && wanted.equals(operation);
+                                keptIn = OptionalLong.empty();
                                 operation = wanted;
-                                sendNow(leader);
+                                sendNow(leader, isKept, lookedNanos);
                             }
                         },
                         context.scheduler());
     }
 
-    private void sendNow(Leader leader) {
+    /** @param leader as it was known before the look, which the ticket's proof needs */
+    private void sendNow(Leader leader, boolean isKept, long lookedNanos) {
         long afterIndex = unansweredAfter.orElse(leader.appliedIndex());
-        long sentNanos = context.scheduler().nanoTime();
-        long staleNanos = sentNanos
-                + MOST_DELAY.toNanos()
-                + (operation instanceof GroupCalls.Operation.Apply apply ? apply.bytes() * NANOS_PER_BYTE : 0)
-                + 2 * Math.max(slowestReplyNanos, context.leaders().replyNanos(leader.node()));
+        long staleNanos = context.scheduler().nanoTime() + MOST_DELAY.toNanos() + 2 * roundTripNanos;
         AwakeClock awake = context.leaders().awakeClock();
         long endNanos = awake.at(deadlineNanos);
         GroupCalls.Request request = new GroupCalls.Request(
                 group.id(),
                 leader.term(),
                 afterIndex,
-                operation,
-                leader.time().map(time -> time.passedBy(endNanos)),
-                leader.time().map(time -> time.likelyAt(awake.at(staleNanos))));
+                isKept && operation instanceof GroupCalls.Operation.Apply apply
+                        ? new GroupCalls.Operation.Confirm(apply.id(), apply.writeCount())
+                        : operation,
+                Optional.of(leader.time().passedBy(endNanos)),
+                Optional.of(leader.time().likelyAt(awake.at(staleNanos))),
+                WireLevel.allows(9) ? Optional.of(new Ticket(leader.count(), roundTripNanos)) : Optional.empty());
         CompletableFuture<Reply> call = context.relays().call(leader.node(), GroupCalls.REQUEST, request, timeLeft());
         watch(leader, call);
         Runnable stopWaiting = context.leaders().whenSucceeded(group.id(), leader, () -> call.cancel(false));
@@ -185,11 +203,8 @@ public final class LeaderCall {
                 (reply, failure) -> {
                     stopWaiting.run();
                     if (failure == null) {
-                        long tookNanos = context.scheduler().nanoTime() - sentNanos;
-                        boolean mayHaveBeenLate = tookNanos > slowestReplyNanos + MOST_DELAY.toNanos() / 2;
-                        slowestReplyNanos = Math.max(slowestReplyNanos, tookNanos);
-                        context.leaders().replied(leader.node(), tookNanos);
-                        onReply(leader, reply, mayHaveBeenLate);
+                        roundTripNanos = context.scheduler().nanoTime() - lookedNanos;
+                        onReply(leader, reply);
                     } else {
                         unansweredAfter = OptionalLong.of(afterIndex);
                         request.expires()
@@ -211,15 +226,19 @@ public final class LeaderCall {
         call.whenComplete((_, _) -> timer.cancel());
     }
 
-    private void onReply(Leader leader, Reply reply, boolean mayHaveBeenLate) {
+    private void onReply(Leader leader, Reply reply) {
         switch (reply) {
             case Reply.Done done -> {
                 context.leaders().answered(group.id(), leader, done);
                 done.reached().ifPresent(entry -> context.witness().saw(group.id(), entry));
+                context.counts().done().increment();
                 result.complete(done.result());
             }
-            // It may still lead, and over so slow a link no poll would find it again.
-            case Reply.NotLeader _ when mayHaveBeenLate -> retry("its leader is slow to answer");
+            case Reply.SendAgain again -> {
+                context.leaders().answered(group.id(), leader, again);
+                context.counts().sentBack().increment();
+                sendAgain(leader, again.reason());
+            }
             case Reply.NotLeader _ -> {
                 context.leaders().doubt(group.id(), leader);
                 retry("it has no leader");
@@ -241,9 +260,21 @@ public final class LeaderCall {
         }
     }
 
+    /** Other writes may be waiting behind one that was sent back, so it does not pause. */
+    private void sendAgain(Leader leader, Reason reason) {
+        switch (reason) {
+            case UNCONFIRMED, NOT_KEPT -> {
+                keptIn = reason == Reason.UNCONFIRMED ? OptionalLong.of(leader.term()) : OptionalLong.empty();
+                lastProblem = "its leader is slow to answer";
+                attempt();
+            }
+            case EXPIRED -> retry("its leader is slow to answer");
+            case BEHIND_A_FAILED_WRITE -> retry("its leader has yet to save an earlier write");
+        }
+    }
+
     private void retry(String problem) {
         lastProblem = problem;
-        hasWaited = true;
         placement().ifPresent(context.leaders()::poll);
         context.scheduler().schedule(retryPause, this::attempt);
         retryPause = Collections.min(List.of(retryPause.multipliedBy(2), MAX_RETRY_PAUSE));
@@ -252,7 +283,7 @@ public final class LeaderCall {
     /** A leap of the clock brings the deadline early. If it was a pause, the leader soon says that the time has really passed. */
     private void giveUpOnceExpired() {
         Optional<LeaderTime> said =
-                context.leaders().of(group.id()).flatMap(Leader::time).map(LeaderTime.Heard::said);
+                context.leaders().of(group.id()).map(Leader::time).map(LeaderTime.Heard::said);
         long nowNanos = context.leaders().awakeClock().nanoTime();
         if (unanswered.stream().allMatch(expiry -> expiry.hasCome(nowNanos, said))) {
             giveUp(lastProblem);
@@ -295,7 +326,9 @@ public final class LeaderCall {
                 || switch (operation) {
                     case GroupCalls.Operation.Get _, GroupCalls.Operation.Count _, GroupCalls.Operation.GetMapping _ ->
                         true;
-                    case GroupCalls.Operation.ListPins _, GroupCalls.Operation.ListTombstones _ -> false;
+                    case GroupCalls.Operation.ListPins _,
+                            GroupCalls.Operation.ListTombstones _,
+                            GroupCalls.Operation.Confirm _ -> false;
                     case GroupCalls.Operation.Apply apply ->
                         (unansweredAfter.isEmpty()
                                         || placed.rescue().number()

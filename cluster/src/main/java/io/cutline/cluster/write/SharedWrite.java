@@ -19,7 +19,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Several bulks' writes to one group, which go to its leader as one request. Those whose clients have gone are not sent again, since
+ * Several bulks' writes to one group, which go to its leader as one request. Those whose clients have gone are not sent, since
  * they could undo what those clients have written since through another node.
  */
 final class SharedWrite {
@@ -33,12 +33,17 @@ final class SharedWrite {
 
     private final UUID id = UUID.randomUUID();
     private final List<Chunk> chunks;
+    private final IndexInfo index;
     private List<Placed> wanted;
+
+    /** Of the writes that are wanted. */
+    private Operation operation;
 
     /** What each attempt had. Any one may be the one that is applied. Writes are only ever left out, so their number tells which. */
     private final Map<Integer, List<Placed>> attemptsBySize = new HashMap<>();
 
-    private SharedWrite(List<Chunk> chunks) {
+    private SharedWrite(List<Chunk> chunks, IndexInfo index) {
+        this.index = index;
         this.chunks = chunks;
         wanted = new ArrayList<>();
         for (int chunk = 0; chunk < chunks.size(); chunk++) {
@@ -49,6 +54,7 @@ final class SharedWrite {
         }
         // The sort is stable, so writes to one document stay in order.
         wanted.sort(Comparator.comparingInt(placed -> placed.routed().shard()));
+        operation = attempt();
     }
 
     /** Gives each chunk's results, in the order of its writes. */
@@ -56,14 +62,8 @@ final class SharedWrite {
         Chunk newest = chunks.stream()
                 .reduce((a, b) -> b.index().mapping().isNewerThan(a.index().mapping()) ? b : a)
                 .orElseThrow();
-        IndexInfo index = newest.index();
-        SharedWrite write = new SharedWrite(chunks);
-        return LeaderCall.start(
-                        context,
-                        index,
-                        newest.group(),
-                        write.attempt(index),
-                        () -> write.dropAbandoned().thenApply(_ -> write.attempt(index)))
+        SharedWrite write = new SharedWrite(chunks, newest.index());
+        return LeaderCall.start(context, newest.index(), newest.group(), write.operation, write::dropAbandoned)
                 .thenApply(result -> write.byChunk(((Result.Written) result).results()));
     }
 
@@ -78,23 +78,28 @@ final class SharedWrite {
         return new Operation.Apply(id, index.mapping(), shards);
     }
 
-    private Operation attempt(IndexInfo index) {
+    private Operation attempt() {
         attemptsBySize.put(wanted.size(), wanted);
         return request(id, index, wanted.stream().map(Placed::routed).toList());
     }
 
-    /** Fails if every client has gone. */
-    private CompletableFuture<Void> dropAbandoned() {
+    /** Gives what is left, or fails if every client has gone. */
+    private CompletableFuture<Operation> dropAbandoned() {
         List<CompletableFuture<Boolean>> present =
                 chunks.stream().map(chunk -> chunk.asker().presence().get()).toList();
         return CompletableFuture.allOf(present.toArray(CompletableFuture<?>[]::new))
-                .thenRun(() -> {
+                .thenApply(_ -> {
+                    if (present.stream().allMatch(CompletableFuture::join)) {
+                        return operation;
+                    }
                     wanted = wanted.stream()
                             .filter(placed -> present.get(placed.chunk()).join())
                             .toList();
                     if (wanted.isEmpty()) {
                         throw ClientPresence.gone();
                     }
+                    operation = attempt();
+                    return operation;
                 });
     }
 

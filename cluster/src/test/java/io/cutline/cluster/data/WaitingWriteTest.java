@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cutline.cluster.data.GroupCalls.Operation;
 import io.cutline.cluster.data.GroupCalls.Reply;
 import io.cutline.cluster.data.GroupCalls.Request;
+import io.cutline.cluster.ticket.Ticket;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.memory.ChildPool;
 import io.cutline.core.memory.MemoryPool;
@@ -97,6 +98,36 @@ class WaitingWriteTest {
     }
 
     @Test
+    void aWideWriteThatWasSentBackNeedsOnlyAConfirmation() {
+        Request wide = request("awaited", WIDE_BYTES);
+        waitForRoomWhileAnotherPasses(wide);
+        assertThat(leader.answer(confirmation(wide, 1)).join()).isInstanceOf(Reply.Done.class);
+
+        assertThat(shard.ids()).containsExactly("later", "awaited");
+        assertThat(roomsTaken).hasValue(1);
+        assertThat(underWay.usedBytes()).isZero();
+    }
+
+    @Test
+    void aConfirmationOfAnotherAttemptLogsNothing() {
+        Request wide = request("awaited", WIDE_BYTES);
+        waitForRoomWhileAnotherPasses(wide);
+
+        assertThat(leader.answer(confirmation(wide, 2)).join())
+                .isInstanceOfSatisfying(
+                        Reply.SendAgain.class,
+                        again -> assertThat(again.reason()).isEqualTo(Reply.SendAgain.Reason.NOT_KEPT));
+        assertThat(shard.ids()).containsExactly("later");
+        assertThat(underWay.usedBytes()).isZero();
+    }
+
+    private Request confirmation(Request of, int writeCount) {
+        var ticket = new Ticket(((GroupCalls.Leading.Yes) leader.leading()).count(), 0);
+        var confirm = new Operation.Confirm(((Operation.Apply) of.operation()).id(), writeCount);
+        return new Request(GROUP.id(), 1, -1, confirm, of.expires(), of.stale(), Optional.of(ticket));
+    }
+
+    @Test
     void aWideWriteThatSoonFindsRoomIsSentOnce() {
         CompletableFuture<Reply> reply = leader.answer(request("wide", WIDE_BYTES));
         clock.advance(Duration.ofMillis(500));
@@ -125,7 +156,7 @@ class WaitingWriteTest {
         clock.advance(Duration.ofMillis(1500));
         assertThat(leader.answer(request("later", 10)).join()).isInstanceOf(Reply.Done.class);
         room.complete(null);
-        assertThat(reply.join()).isInstanceOf(Reply.NotLeader.class);
+        assertThat(reply.join()).isInstanceOf(Reply.SendAgain.class);
     }
 
     /** It is neither stale nor expired within any test. */
@@ -135,7 +166,7 @@ class WaitingWriteTest {
                 new Operation.Apply(UUID.randomUUID(), Mapping.EMPTY, List.of(new WriteEntry.ShardWrites(0, writes)));
         Optional<LeaderTime> end =
                 Optional.of(new LeaderTime(1, Duration.ofSeconds(19).toNanos()));
-        return new Request(GROUP.id(), 1, -1, apply, end, end);
+        return new Request(GROUP.id(), 1, -1, apply, end, end, Optional.empty());
     }
 
     /** The gate has threads of its own, which a simulation does not allow. */

@@ -16,6 +16,7 @@ import io.cutline.core.wire.Codec;
 import io.cutline.metadata.ClusterState;
 import io.cutline.metadata.GroupInfo;
 import io.cutline.metadata.IndexSettings;
+import io.cutline.metadata.LeaderTime;
 import io.cutline.metadata.NodeInfo;
 import io.cutline.net.health.PeerHealth;
 import java.time.Duration;
@@ -42,10 +43,12 @@ class FoundersTest {
         }
 
         @Override
-        @SuppressWarnings("unchecked") // A sync is answered with news.
+        @SuppressWarnings("unchecked") // Each call is answered with its own type.
         public <Q, R> CompletableFuture<R> call(String node, Rpc<Q, R> rpc, Q request, Duration timeout) {
-            if (request instanceof MetadataMachine.Request change) {
-                submitted.complete(change.command());
+            if (rpc.equals(MetadataCalls.RESERVE)) {
+                return CompletableFuture.completedFuture((R) new MetadataCalls.Reserved(1, LeaderTime.UNHEARD));
+            } else if (request instanceof MetadataCalls.Proposal change) {
+                submitted.complete(change.request().command());
             }
             return rpc.equals(MetadataCalls.SYNC)
                     ? CompletableFuture.completedFuture((R) stateUpdate())

@@ -28,6 +28,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -198,6 +199,77 @@ class LateChangesTest {
         assertThat(replica.state().nodes().get("n1").draining()).isFalse();
     }
 
+    /** No clock shows the stop, so the failed change has not expired. The later one changes nothing, and must count all the same. */
+    @Test
+    void aLeaderWhoseQuorumStoodStillWithItLetsNoFailedChangeUndoALaterOne() {
+        SimNode leader = sim.node("n0").orElseThrow();
+        CompletableFuture<Long> failed = submitInto(Duration.ofSeconds(26), () -> true);
+        leader.clock().runAt(0);
+        sim.run(Duration.ofSeconds(25));
+        assertThat(failed).isCompletedExceptionally();
+
+        leader.clock().runAt(1);
+        assertThat(submit("n0", new Command.Drain("n1", false))).isCompleted();
+        sim.run(Duration.ofMinutes(1));
+
+        assertThat(replica.state().nodes().get("n1").draining()).isFalse();
+    }
+
+    @ParameterizedTest(name = "its client has gone: {0}")
+    @ValueSource(booleans = {true, false})
+    void aChangeThatAnotherHasPassedIsAppliedOnlyIfItsClientIsStillThere(boolean hangsUp) {
+        AtomicBoolean isPresent = new AtomicBoolean(true);
+        CompletableFuture<Long> passed = submitInto(Duration.ofSeconds(1), isPresent::get);
+        isPresent.set(!hangsUp);
+
+        assertThat(submit("n1", new Command.Drain("n1", false))).isCompleted();
+        sim.run(Duration.ofMinutes(1));
+
+        assertThat(replica.state().nodes().get("n1").draining()).isEqualTo(!hangsUp);
+        assertThat(passed.isCompletedExceptionally()).isEqualTo(hangsUp);
+    }
+
+    /** Has n2 drain n1. The change is held up for so long, once n2 has looked for its client. */
+    private CompletableFuture<Long> submitInto(Duration delay, BooleanSupplier isPresent) {
+        AtomicBoolean isFirstLook = new AtomicBoolean(true);
+        ClientPresence asker = new ClientPresence(() -> {
+            if (isFirstLook.getAndSet(false)) {
+                sim.network().slowDown("n2", delay);
+            }
+            return CompletableFuture.completedFuture(isPresent.getAsBoolean());
+        });
+        CompletableFuture<Long> version = asker.call(() -> clients.get("n2").submit(new Command.Drain("n1", true)));
+        sim.run(Duration.ofMillis(20));
+        sim.network().heal();
+        return version;
+    }
+
+    @Test
+    void aDistantNodeGetsItsChangeInAmongAStreamOfOthers() {
+        sim.network().slowDown("n2", Duration.ofMillis(300));
+        CompletableFuture<Long> distant = clients.get("n2").submit(new Command.Drain("n1", true));
+        for (int i = 0; i < 100; i++) {
+            clients.get("n1").submit(new Command.Drain("n0", false));
+            sim.run(Duration.ofMillis(20));
+        }
+
+        assertThat(distant).isCompletedWithValueMatching(version -> version > 0);
+    }
+
+    @Test
+    void aLeaderThatIsTooSlowForPollsStillTakesChanges() {
+        sim.network().slowDown("n0", "n2", Duration.ofMillis(1700));
+        sim.run(Duration.ofSeconds(15));
+        assertThat(clients.get("n2").leader()).isEmpty();
+
+        CompletableFuture<ClusterState> spread =
+                clients.get("n2").submit(new Command.Drain("n1", true)).thenCompose(clients.get("n2")::spread);
+        sim.run(Duration.ofSeconds(15));
+
+        assertThat(spread)
+                .isCompletedWithValueMatching(state -> state.nodes().get("n1").draining());
+    }
+
     @Test
     void noChangePassesOneThatWaitsForAClock() {
         CompletableFuture<Boolean> slow = new CompletableFuture<>();
@@ -321,8 +393,15 @@ class LateChangesTest {
 
     @Test
     void aChangeWhoseAnswerWasLostIsNotAppliedAgainAfterThousandsOfOthers() {
+        Duration usual = log.commitTime;
+        log.commitTime = Duration.ofMillis(100);
+        CompletableFuture<Long> resent = clients.get("n2").submit(new Command.Drain("n1", true));
+        // By then it has its ticket, and the change is in the log.
+        sim.run(Duration.ofMillis(50));
         sim.network().block("n0", "n2");
-        CompletableFuture<Long> resent = submit("n2", new Command.Drain("n1", true));
+        log.commitTime = usual;
+        sim.run(Duration.ofSeconds(2));
+        assertThat(resent).isNotDone();
         assertThat(replica.state().nodes().get("n1").draining()).isTrue();
         for (int i = 0; i < 5000; i++) {
             clients.get("n0").submit(new Command.Drain("n1", false));

@@ -18,6 +18,7 @@ import io.cutline.metadata.ClusterState;
 import io.cutline.metadata.GroupInfo;
 import io.cutline.metadata.IndexInfo;
 import io.cutline.metadata.IndexSettings;
+import io.cutline.metadata.LeaderTime;
 import io.cutline.metadata.NodeInfo;
 import io.cutline.net.health.PeerHealth;
 import java.time.Duration;
@@ -64,7 +65,7 @@ class LateOverrideTest {
         }
 
         @Override
-        @SuppressWarnings("unchecked") // A sync is answered with news.
+        @SuppressWarnings("unchecked") // Each call is answered with its own type.
         public <Q, R> CompletableFuture<R> call(String node, Rpc<Q, R> rpc, Q request, Duration timeout) {
             if (rpc.equals(MetadataCalls.POLL)) {
                 return new CompletableFuture<>();
@@ -72,8 +73,10 @@ class LateOverrideTest {
                 return CompletableFuture.completedFuture((R) new MetadataCalls.Changed(
                         new MetadataCalls.Stamp(1, 0),
                         Codec.of(ClusterState.class).encode(STATE)));
-            } else if (request instanceof MetadataMachine.Request change) {
-                logged.add(change.command());
+            } else if (rpc.equals(MetadataCalls.RESERVE)) {
+                return CompletableFuture.completedFuture((R) new MetadataCalls.Reserved(1, LeaderTime.UNHEARD));
+            } else if (request instanceof MetadataCalls.Proposal change) {
+                logged.add(change.request().command());
                 askedWithoutMajority.complete(null);
             } else if (rpc.equals(MetadataCalls.SYNC)) {
                 askedWithoutMajority.complete(null);

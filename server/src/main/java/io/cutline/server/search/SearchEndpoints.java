@@ -312,6 +312,13 @@ public final class SearchEndpoints {
         }
     }
 
+    /** Or one of them could bring a document that matches, after the deletion has missed it. */
+    private void settleFailedWrites(Reading reading, Targets targets) {
+        CompletableFuture<?> all = CompletableFuture.allOf(
+                targets.indices().stream().map(documents::settleFailedWrites).toArray(CompletableFuture<?>[]::new));
+        reading.await(all, Duration.ofMillis(50));
+    }
+
     private Reply delete(Request request) {
         boolean refresh = Refresh.isAskedFor(request);
         ObjectNode body = bodyWith(DeleteByQuery.PARAMS, request);
@@ -322,6 +329,10 @@ public final class SearchEndpoints {
             DeleteByQuery deletion =
                     reading.compute(() -> new DeleteByQuery(reading, targets, body, documents, request.caller()));
             outwaitImports(reading, targets, seen);
+            if (request.param("cut").isEmpty()
+                    && request.param("freshness").orElse("latest").equals("latest")) {
+                settleFailedWrites(reading, targets);
+            }
             deletion.run();
             ObjectNode report = deletion.report();
             if (refresh && !Refresh.await(cuts, targets.indices()).isEmpty()) {

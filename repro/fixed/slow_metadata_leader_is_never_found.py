@@ -1,5 +1,5 @@
-"""A slow node may cost only time (B5). Of two nodes, all that the metadata's leader sends arrives 0.85 s late. A poll now takes two round trips, which is more
-than its timeout, so the sound node knows no leader, and each change that it is asked for fails. With `control` the delay is 0.5 s. Needs gcc."""
+"""A slow node may cost only time (B5). Of two nodes, all that the metadata's leader sends arrives 0.85 s late. A poll takes two round trips, which is more
+than its timeout, and the sound node must still get its changes made. With `control` the delay is 0.5 s. Needs gcc."""
 
 import sys
 import time
