@@ -34,6 +34,7 @@ Every entry is listed below by subject, with the earlier or more basic ones firs
 - [Which side drives, and what runs where](join-strategy.md). *Partly reversed: joins are now [ordered by cost](join-order.md).*
 - [The order of joins](join-order.md)
 - [Key explosion](key-explosion.md). *Partly reversed: stored keywords now travel [as numbers](keys-as-numbers.md).*
+- [One contract for the ways to join](join-methods.md)
 - [The first rows of a join](top-k.md)
 - [Where a join runs among hundreds of small workers](many-small-workers.md)
 - [Joins that do not fit](big-joins.md). *Partly reversed: its queues were mostly replaced in [scheduler](scheduler.md).*

@@ -72,3 +72,25 @@ variable would silently hide a field. It listed every such meeting, and each was
 Two things went wrong all the same. It took *copy* for a noun everywhere, so seven places in the documents said such things as "`\replica`" for psql's
 `\copy`, until we read its changes word by word. And writing a second entry point for `tools` dropped the refusal of URLs as paths, which had landed
 meanwhile. `BackupTest` caught that.
+
+## Two more modules, after 09c368c4
+
+A second join kernel has to stand beside the first and be timed against it, and the join index was 12,000 lines inside `shard`. It is now `joinindex`, behind `JoinIndexProvider`, and only `server` names it.
+`numbering` stays in `shard`, since its epochs are in the log and in commits. `net.state` named nothing else of `net`, and became `metadata`. About 25 types and as many members of `shard` and `cluster.data` had to become public.
+
+The tests that read projections moved too. They keep their package, to use the store's fixtures, which `shard` shares as a test jar. Those fixtures find a provider through `ServiceLoader`, so the tests that stayed run without join indices.
+To pass a provider to each fixture would have touched some forty constructors for the same result.
+
+The split of `repro/` had one trap. Once `lib` is a package, `from lib import *` also gives its submodules, and the module `verdict` would have replaced the function `verdict`. `__all__` prevents that.
+The script missed eight imports that were spelled as `__import__("rolling_upgrade")`.
+
+| then | now |
+| --- | --- |
+| `net.state`; `shard.slab`, `shard.projection` | `metadata`; `joinindex.slab`, `joinindex.build` |
+| `Catalog` | `MetadataView` |
+| a projection's `Keeper`, `Learner` and `Demand`; a numbering's `Demand` | `ProjectionMaintainer`, `KeyTranslator`, `ProjectionDemand`; `SortOrderDemand` |
+| a numbering's `Spelling`, `Spellers` | `KeysByNumber`, `KeyLookupService` |
+| `Twins`, `Wishes` | `ReplicaWarmer`, `WarmHints` |
+| the two `Lineage`s | `LogLineage`, `ColumnLineage` |
+| `Asker`, `Vigil`, `Interregnum` | `ClientPresence`, `PauseCheck`, `ElectionWait` |
+| `Throng`, `Unrest`, `Turnstile` | `RefusedNodes`, `MassSilence`, `HistoryChangeLock` |

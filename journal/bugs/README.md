@@ -373,3 +373,4 @@ Every wait has an end, and a query keeps its cut while it waits.
 
 - [A REVOKE revoked nothing, and a GRANT gave nothing (N1, N14)](n1-revoke-revokes-nothing.md)
 - [SET over HTTP succeeded and did nothing (N8)](n8-set-over-http.md)
+- 400: [After a reload by alias, the old join index kept its memory for good](400-deleted-origin-keeps-its-join-index.md)
