@@ -72,6 +72,8 @@ round trip, and wait for the slowest sender.
 `TicketSimulationTest` has three nodes' clients write eight documents, half of them hanging up, through elections, restarts, failing relays and links that
 are up to 25 s slow. It rewrites every request so that it is never late, and judges the log. One run remembers a single key.
 It plants five bugs, and must catch each: tickets ignored, a ticket from after the look, confirmations trusted, one look only, and nothing settled.
+Seven more were planted in the code by hand. It caught five: no waiting behind a place, none behind a forgotten one, forgetting unnoticed, a lapsed place that
+leaves before those ahead of it, and no longer hold. `WaitingWriteTest` has a confirmation of another attempt. A place that takes any ticket survived, and got `TicketLineTest`.
 
 Its first run failed in 8 of 90 seeds, and the fault was the model's: `ModelLog` let a leader's entries commit in any order. Raft does not, and the proof rests on that.
 

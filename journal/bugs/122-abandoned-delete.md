@@ -29,3 +29,8 @@ Every node sees the same in both, and the second must delete. So the first does 
 That costs disk, and deleted documents stay readable to the node's account for that long. Only the chosen rule was built.
 
 **What is left.** On a disk that is short, the files go at once. A held-back write replaces its document, and a held-back deletion of a snapshot or a named cut releases it, with nothing kept. [Other requests](189-abandoned-requests.md) are not bound to what the node knew.
+
+## A write that follows a hang-up at once
+
+A write or a change that lay in a link for under 2 s still replaced its client's next one, and outlived a `_delete_by_query`. 09c368c4 showed each in 3 of 3 tries
+(`repro/fixed/write_in_a_slow_link_outlives_its_client.py`). [Tickets](../tickets.md) end that, once the node has seen the connection close.

@@ -16,4 +16,4 @@ Deleting by a pattern would have been a new way to lose data, so it is refused.
 **More of the kind.** Writes of documents, changes of aliases and deletions of templates gave a pattern 404, and now give 400. `_cat/shards` takes an alias.
 A mapping that was put through an alias got 503 in 9 of 12 races with the deletion of one of its indices. That index is now passed over (`AliasMappingTest`).
 
-**Left.** `GET /{pattern}/_doc/{id}` and `_mget` still say that there is no such index (`OpenSearchConventionsTest.expectedToFail…`).
+`GET /{pattern}/_doc/{id}` and `_mget` were missed at first. They now refuse it too (`OpenSearchConventionsTest.aGetOfADocumentRefusesAPattern`, which had pinned the 404).

@@ -27,5 +27,10 @@ A stop after that look is harmless, since whatever could pass the write waits fo
 
 **The cost.** One more round trip to the nearest follower for each entry. A node's groups share those messages. Entries are now encoded on one thread. None of that was measured.
 
-**What is left.** The peer that replies first may have stood still together with the leader, with all the clocks of both (`ResendSimulationTest.expectedToFail…`).
-And a leader that can call nobody, but is its own quorum or is reached by mailboxes, goes by its own clocks.
+## When its quorum stood still with it
+
+The peer that replies first may have stood still together with the leader, with all the clocks of both. And a leader that can call nobody goes by its own clocks.
+
+**The fix.** [Tickets](../tickets.md) keep a failed write from replacing a later one, with no clock. The measures above now guard only its order against reads, cuts and other documents.
+
+**The tests.** `aLeaderWhoseQuorumStoodStillWithIt…`, in `ResendSimulationTest` and `LateChangesTest`. The test that was expected to fail had no later write, and so asked for more than can be had without asking every sender.

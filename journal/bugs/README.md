@@ -323,7 +323,7 @@ Every wait has an end, and a query keeps its cut while it waits.
 - 268: [268: salvage was silent about a damaged log entry](268-salvage-silent-about-its-log.md)
 - 269: [A leader logged writes out of the order in which they came](269-writes-logged-out-of-order.md)
 - 270: [A lost shard made the others of its index keep all their superseded rows](270-lost-shard-makes-its-siblings-keep-everything.md)
-- 271: [Over very slow links, the metadata takes no change (open)](271-slow-metadata-leader-is-never-found.md)
+- 271: [Over very slow links, the metadata took no change](271-slow-metadata-leader-is-never-found.md)
 - 272: [One write that failed under an alias got the rest of a large bulk refused](272-failed-alias-fails-the-rest-of-a-bulk.md)
 - 273: [A cursor's second run listed a later catalog](273-second-run-reads-a-later-catalog.md)
 - 274: [A second run still listed later indices through `cutline.cuts`](274-second-run-reads-later-cuts.md)
@@ -372,5 +372,6 @@ Every wait has an end, and a query keeps its cut while it waits.
 ## Found at 09c368c4
 
 - [A REVOKE revoked nothing, and a GRANT gave nothing (N1, N14)](n1-revoke-revokes-nothing.md)
+- [A refresh succeeded though a node never confirmed its cut (N7)](n7-refresh-passes-over-a-node.md)
 - [SET over HTTP succeeded and did nothing (N8)](n8-set-over-http.md)
 - 400: [After a reload by alias, the old join index kept its memory for good](400-deleted-origin-keeps-its-join-index.md)

@@ -33,9 +33,6 @@ import java.util.function.Supplier;
  * those states it leaves once all the places ahead of it have.
  */
 public final class TicketLine {
-    /** The keys of a request that touches all, and that no other can make wrong. */
-    public static final int[] EVERY_KEY = {};
-
     /** What a sender that has died or hangs costs the requests behind its own. */
     private static final Knob LEAST_HOLD_MILLIS = new Knob("tickets.least_hold_millis", 100, 1);
 
@@ -83,7 +80,7 @@ public final class TicketLine {
     /**
      * Lets a request in, or gives nothing if its sender must look again.
      *
-     * @param keys among those of its place, if it has one
+     * @param keys among those of its place, if it has one. A request with none touches all, and needs no ticket
      * @param pass runs in the request's turn, under this line's lock. What it starts must reach the log in the order of those turns
      */
     public synchronized <R> Optional<CompletableFuture<R>> enter(
