@@ -57,7 +57,10 @@ class DeletedIndexTest {
                 assertThat(far.get("/t/_mapping").status()).isEqualTo(UNAVAILABLE);
                 assertThat(far.sql(QUERY).status()).isEqualTo(UNAVAILABLE);
                 assertThatThrownBy(() -> held.execute(QUERY)).hasMessageContaining("which indices still exist");
-                far.sql("SELECT count(*) FROM cutline.cuts").require();
+                assertThat(far.sql("SELECT * FROM cutline.cuts").body()).contains("which indices still exist");
+                assertThat(far.get("/_cluster/health").body())
+                        .contains("\"red\"", "no leader that this node can reach")
+                        .doesNotContain("[t]");
             }
             create(cluster.rest(leader), 2).require();
             cluster.rest(leader).put("/t/_doc/1", "{\"v\": \"new\"}").require();

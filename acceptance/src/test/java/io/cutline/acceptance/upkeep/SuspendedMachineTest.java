@@ -27,8 +27,6 @@ class SuspendedMachineTest {
     /** More than a lease lasts. */
     private static final Duration SLEEP = Duration.ofSeconds(11);
 
-    private static final String AGE = "SELECT age_ms FROM cutline.cuts";
-
     @TempDir
     Path dir;
 
@@ -54,8 +52,9 @@ class SuspendedMachineTest {
             Files.write(slept, nanos, StandardOpenOption.WRITE);
             cluster.resume(0);
 
-            assertThat(rest.sql(AGE).require().at("/rows/0/0").asLong()).isGreaterThan(SLEEP.toMillis());
+            assertThat(rest.get("/_console/status").require().at("/cut_age_ms").asLong()).isGreaterThan(SLEEP.toMillis());
             assertThat(rest.get("/t/_mapping").body()).contains("which indices still exist");
+            assertThat(rest.sql("SELECT age_ms FROM cutline.cuts").body()).contains("which indices still exist");
             cluster.resume(1);
             await().atMost(Duration.ofMinutes(1))
                     .until(() -> rest.sql("SELECT count(*) FROM t").status() == 200);

@@ -527,11 +527,12 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
     private Survey survey() throws InterruptedException, ExecutionException {
         boolean current =
                 metadata.sync().handle((_, failure) -> failure == null).get();
+        boolean leased = current || metadata.holdsLease();
         ClusterState state = metadata.state();
         List<String> nodes = state.nodes().keySet().stream()
                 .filter(node -> !current || state.isUp(node))
                 .toList();
-        return new Survey(state, current, statusCollector.askSelfAnd(nodes).get());
+        return new Survey(state, current, leased, statusCollector.askSelfAnd(nodes).get());
     }
 
     /** Gives the version of a state that shows the change. */

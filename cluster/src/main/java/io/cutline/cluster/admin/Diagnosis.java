@@ -54,8 +54,13 @@ final class Diagnosis {
                         doubt.outsider().filter(survey.reports()::containsKey).isEmpty())
                 .distinct()
                 .forEach(doubt -> (doubt.fatal() ? fatal : lesser).add(doubt.text()));
-        state.indices().values().forEach(this::examine);
-        state.deletions().keySet().forEach(name -> lesser.add(state.describeDeletion(name)));
+        state.indices().values().forEach(this::listReplicas);
+        if (survey.leased()) {
+            state.indices().values().forEach(this::examine);
+            state.deletions().keySet().forEach(name -> lesser.add(state.describeDeletion(name)));
+        } else if (!state.indices().isEmpty()) {
+            fatal.add("this node's lease has lapsed, so it cannot tell which indices still exist, and names none");
+        }
         Health.Status status =
                 !fatal.isEmpty() ? Health.Status.RED : !lesser.isEmpty() ? Health.Status.YELLOW : Health.Status.GREEN;
         return new Health(
@@ -69,10 +74,10 @@ final class Diagnosis {
                 Streams.concat(
                                 fatal.stream(),
                                 lesser.stream(),
-                                shortages(),
+                                shortages().filter(_ -> survey.leased()),
                                 differentZoneRules(),
                                 forgottenReplicas(),
-                                unfinishedIndices())
+                                unfinishedIndices().filter(_ -> survey.leased()))
                         .toList());
     }
 
@@ -135,6 +140,13 @@ final class Diagnosis {
                             .formatted(index.name(), group.firstShard(), group.firstShard() + group.shardCount() - 1),
                     group,
                     wanted);
+        }
+    }
+
+    /** They are counted even without a lease, since a draining node is stopped when it has none. */
+    private void listReplicas(IndexInfo index) {
+        int wanted = index.settings().replicas() + 1;
+        for (GroupInfo group : index.groups()) {
             for (int shard = group.firstShard(); group.holds(shard); shard++) {
                 for (String node : group.hosts()) {
                     replicas.add(replica(index, group, shard, node));
@@ -210,7 +222,7 @@ final class Diagnosis {
                 .isPresent()) {
             fatal.add(
                     what
-                            + ": the leader has yet to show that it has every write that cuts have held. Bring the metadata back, if it is away");
+                            + ": the leader has yet to show that it has every write that cuts have held or nodes have witnessed. Bring the metadata back, if it is away");
         }
         if (group.readers().size() < wanted) {
             lesser.add("%s: %d of %d replicas".formatted(what, group.readers().size(), wanted));

@@ -18,8 +18,14 @@ import java.util.stream.Stream;
  * What the nodes said of their replicas, all after one question was put.
  *
  * @param current whether the metadata's leader vouched for {@code state}
+ * @param leased whether {@code state} surely has no index whose deletion had been acknowledged
  */
-record Survey(ClusterState state, boolean current, Map<String, ReplicaCalls.NodeReport> reports) {
+record Survey(ClusterState state, boolean current, boolean leased, Map<String, ReplicaCalls.NodeReport> reports) {
+    /** By a node whose lease is not in question, or has no bearing. */
+    Survey(ClusterState state, boolean current, Map<String, ReplicaCalls.NodeReport> reports) {
+        this(state, current, true, reports);
+    }
+
     Optional<ReplicaReport> report(GroupInfo group, String node) {
         return Optional.ofNullable(reports.get(node))
                 .map(report -> report.replicas().get(group.id()));

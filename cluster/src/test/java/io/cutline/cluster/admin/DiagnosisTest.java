@@ -9,6 +9,7 @@ import io.cutline.core.data.Mapping;
 import io.cutline.core.wire.WireLevel;
 import io.cutline.metadata.ClusterState;
 import io.cutline.metadata.GroupInfo;
+import io.cutline.metadata.Health;
 import io.cutline.metadata.IndexInfo;
 import io.cutline.metadata.IndexSettings;
 import io.cutline.metadata.NodeInfo;
@@ -60,6 +61,19 @@ class DiagnosisTest {
         holds("n2", 1, HOSTS);
         nodes.put("n0", nodes.get("n0").asDown());
         assertThat(problems()).contains("index [orders] waits for [n0]", "cutline admin accept-data-loss orders");
+    }
+
+    @Test
+    void aNodeWithoutALeaseNamesNoIndexButCountsItsReplicas() {
+        holds("n1", 1, HOSTS);
+        assertThat(problems()).contains("orders");
+        ClusterState state = state();
+        Health health = Diagnosis.of(new Survey(state, false, false, reports));
+        assertThat(health.status()).isEqualTo(Health.Status.RED);
+        assertThat(health.problems().toString())
+                .contains("no leader that this node can reach", "cannot tell which indices")
+                .doesNotContain("orders");
+        assertThat(health.replicas()).isEqualTo(Diagnosis.of(new Survey(state, true, reports)).replicas());
     }
 
     @Test
@@ -124,15 +138,18 @@ class DiagnosisTest {
     }
 
     private String problems() {
+        return String.join("\n", Diagnosis.of(new Survey(state(), true, reports)).problems());
+    }
+
+    private ClusterState state() {
         List<GroupInfo> others = IntStream.range(0, 3)
                 .mapToObj(shard -> new GroupInfo(new UUID(1, shard), shard, 1, List.of("n3"), List.of("n3")))
                 .toList();
-        ClusterState state = ClusterState.EMPTY
+        return ClusterState.EMPTY
                 .withNodes(nodes)
                 .withIndex(new IndexInfo(
                         "orders", new UUID(2, 0), 0, true, new IndexSettings(1, 2, 1), Mapping.EMPTY, List.of(GROUP)))
                 .withIndex(new IndexInfo(
                         "others", new UUID(2, 1), 0, true, new IndexSettings(3, 0, 1), Mapping.EMPTY, others));
-        return String.join("\n", Diagnosis.of(new Survey(state, true, reports)).problems());
     }
 }

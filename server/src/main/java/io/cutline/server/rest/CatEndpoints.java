@@ -46,7 +46,7 @@ public final class CatEndpoints {
     }
 
     private Reply projections(Request request) {
-        Map<UUID, String> names = admin.health().join().state().indices().values().stream()
+        Map<UUID, String> names = currentHealth().state().indices().values().stream()
                 .collect(Collectors.toMap(IndexInfo::uuid, IndexInfo::name));
         CatTable table = new CatTable(
                 "index",

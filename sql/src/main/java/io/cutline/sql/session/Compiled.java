@@ -175,6 +175,11 @@ record Compiled(
         return !Collections.disjoint(baseTables, NodeTables.SCHEMA);
     }
 
+    /** Whether it holds a row for each index about its cuts. */
+    boolean listsCuts() {
+        return baseTables.contains(NodeTables.CUTS);
+    }
+
     /** Its indices as they are now, or empty if one has since been dropped, recreated or given other fields, or if an alias or a view has changed. */
     Optional<List<IndexInfo>> indicesIn(ClusterState state) {
         return indicesIn(state, Mapping::equals);

@@ -152,7 +152,7 @@ final class Compiler {
         // A lease does not promise that the node has heard of a new index.
         ClusterState newest = planned.compiled().listsIndices()
                 ? watch.await(catalog.syncWhileLeased().copy())
-                : known;
+                : planned.compiled().listsCuts() ? watch.await(catalog.leased().copy()) : known;
         return newest.version() == known.version() ? planned : compile(tokens, declared, zone, newest, watch);
     }
 

@@ -48,6 +48,9 @@ record NodeTables(
     /** The tables that say what exists. The others say how this node is, which it can tell while it is out of touch too. */
     static final Set<String> SCHEMA = Set.of("indices", "fields", "tables", "columns", "views");
 
+    /** It names indices, and yet must tell what holds cuts back during an election. So it goes by the lease. */
+    static final String CUTS = "cuts";
+
     private static final String ACTIVITY = "activity";
     private static final String RECENT = "recent_queries";
 
@@ -75,7 +78,7 @@ record NodeTables(
                     case "tables" -> tables(readable);
                     case "columns" -> columns(byOid(readable), "table", "column");
                     case "views" -> ViewTables.views(readable);
-                    case "cuts" -> standings(readable);
+                    case CUTS -> standings(readable);
                     case "queries" -> queries();
                     case "settings" ->
                         new Table(
