@@ -27,6 +27,7 @@ import io.cutline.cluster.recovery.ReplicaCalls;
 import io.cutline.cluster.recovery.ReplicaManager;
 import io.cutline.cluster.recovery.StartCheck;
 import io.cutline.cluster.witness.Hearings;
+import io.cutline.cluster.witness.KeptTestimony;
 import io.cutline.cluster.witness.TestimonyCollector;
 import io.cutline.cluster.write.Documents;
 import io.cutline.core.ErrorCode;
@@ -199,7 +200,11 @@ public final class ClusterNode implements AutoCloseable {
         Hearings hearings =
                 new Hearings(detours.withoutPings(), witnesses, documents.witness(), data::judge, Tree.DEFAULT);
         ledgerChecks.serving(
-                new TestimonyCollector(hearings, metadata, witnesses)::hearAll, metadata::confirmed, ledger);
+                new TestimonyCollector(hearings, metadata, witnesses, new SecureRandom())::hearAll,
+                metadata::confirmed,
+                ledger);
+        catalog.listen(documents.witness()::see);
+        own(new KeptTestimony(documents.witness(), folder.testimony(), own(new ThreadScheduler("testimony"))));
         shardStore.numberings().proposeThrough(documents::renumber);
         catalog.listen(discovery::update);
         catalog.listen(health::see);

@@ -52,7 +52,8 @@ class SuspendedMachineTest {
             Files.write(slept, nanos, StandardOpenOption.WRITE);
             cluster.resume(0);
 
-            assertThat(rest.get("/_console/status").require().at("/cut_age_ms").asLong()).isGreaterThan(SLEEP.toMillis());
+            assertThat(rest.get("/_console/status").require().at("/cut_age_ms").asLong())
+                    .isGreaterThan(SLEEP.toMillis());
             assertThat(rest.get("/t/_mapping").body()).contains("which indices still exist");
             assertThat(rest.sql("SELECT age_ms FROM cutline.cuts").body()).contains("which indices still exist");
             cluster.resume(1);

@@ -532,7 +532,8 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
         List<String> nodes = state.nodes().keySet().stream()
                 .filter(node -> !current || state.isUp(node))
                 .toList();
-        return new Survey(state, current, leased, statusCollector.askSelfAnd(nodes).get());
+        return new Survey(
+                state, current, leased, statusCollector.askSelfAnd(nodes).get());
     }
 
     /** Gives the version of a state that shows the change. */

@@ -77,20 +77,15 @@ final class Clearance {
         if (raft.role() != RaftReplica.Role.LEADER) {
             return CompletableFuture.completedFuture(Verdicts.NONE);
         }
-        IndexInfo index = index();
         List<WitnessedEntry> held =
                 testimony.require(heard.about(replica.group().id()));
         return testimony
-                .provesLoss(index, groupIn(index))
-                .thenApply(lost -> new Verdicts(
+                .proveLoss(replica.group().id(), index().epoch())
+                .thenApply(losses -> new Verdicts(
                         held.isEmpty()
                                 ? Testimony.NONE
                                 : new Testimony(Map.of(replica.group().id(), held)),
-                        lost ? Map.of(index.uuid(), index.epoch()) : Map.of()));
-    }
-
-    private GroupInfo groupIn(IndexInfo index) {
-        return index.groupOf(replica.group().firstShard());
+                        losses));
     }
 
     private Standing standingIn(IndexInfo index) {
@@ -112,7 +107,7 @@ final class Clearance {
         if (floor != null
                 && !floor.isMetBy(
                         index,
-                        groupIn(index),
+                        index.groupOf(replica.group().firstShard()),
                         replica.seqNos().get(),
                         replica.lineage().get())) {
             return Standing.BELOW_FLOOR;

@@ -16,13 +16,9 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** This node's replica of one group: its shards, and its member of the Raft group that feeds them. */
 public final class GroupReplica implements Replica, Checkpoints.Target {
-    private static final Logger LOG = LoggerFactory.getLogger(GroupReplica.class);
-
     private final IndexInfo index;
     private final GroupMachine machine;
     private final RaftReplica raft;
@@ -115,16 +111,7 @@ public final class GroupReplica implements Replica, Checkpoints.Target {
 
     /** As {@link Clearance#judge}. */
     CompletableFuture<Verdicts> judge(Testimony testimony) {
-        return clearance.judge(testimony).thenApply(verdicts -> {
-            if (!verdicts.lostEpochs().isEmpty() && !clearance.index().lostWrites()) {
-                LOG.error(
-                        "Group {} of index [{}] has gone back: it ends at {}, and lacks an entry that clients were answered from",
-                        groupId(),
-                        index.name(),
-                        lineage().last());
-            }
-            return verdicts;
-        });
+        return clearance.judge(testimony);
     }
 
     UUID groupId() {

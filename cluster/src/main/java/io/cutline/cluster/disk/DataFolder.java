@@ -36,6 +36,7 @@ import org.slf4j.LoggerFactory;
  * node.vouched       an empty file, unless an earlier build may have grown the cluster from this node alone, unknown to this disk
  * node.stop          the token of the last clean stop that the metadata was told of
  * state              the newest state of the metadata that the node has had
+ * witnessed          how far this node has seen each group's log go
  * sightings          when each named cut was listed, by the clock of this boot
  * groups/UUID/       a replica of a group
  * damaged/UUID/      a replica that was set aside, until its successor has caught up
@@ -310,6 +311,10 @@ public final class DataFolder implements RosterDisk, AutoCloseable {
     /** It holds nothing of anybody else's, and is emptied at each start. */
     public static Path trashIn(Path root) {
         return root.resolve("trash");
+    }
+
+    public Path testimony() {
+        return root.resolve("witnessed");
     }
 
     public Path cutSightings() {

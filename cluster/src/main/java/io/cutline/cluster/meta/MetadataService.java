@@ -3,6 +3,7 @@ package io.cutline.cluster.meta;
 import io.cutline.cluster.disk.ReplicaFolder;
 import io.cutline.cluster.witness.Testimony;
 import io.cutline.cluster.witness.TestimonyLog;
+import io.cutline.cluster.witness.Verdicts;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
@@ -235,6 +236,16 @@ public final class MetadataService implements MetadataBlob, TestimonyLog {
     public CompletableFuture<?> store(long term, Testimony more) {
         return replica.map(open -> open.submit(term, new MetadataMachine.Testify(more)))
                 .orElseGet(() -> CompletableFuture.failedFuture(MetadataLeader.deposed()));
+    }
+
+    @Override
+    public void stop(long term, IndexInfo index, Verdicts.Loss why) {
+        LOG.error(
+                "Group {} of index [{}] has gone back on {}: it lacks an entry that clients were answered from",
+                why.group(),
+                index.name(),
+                why.voters());
+        noteLoss(term, index);
     }
 
     @Override

@@ -26,9 +26,9 @@ public final class Hearings {
     /** How much longer than a leaf a relay may take, since it has to wait for its own. */
     private static final Duration RELAY_ALLOWANCE = Duration.ofMillis(300);
 
-    /** @param term that of the metadata's leader */
+    /** @param leadership drawn at random for each term of the metadata's leader, since old disks use a term's number again */
     @Since(9)
-    record Id(long term, long number) {}
+    record Id(long leadership, long number) {}
 
     /** All that was said in that hearing is stored, but for what these nodes said. */
     @Since(9)
@@ -106,7 +106,11 @@ public final class Hearings {
         question.stored()
                 .filter(stored -> !stored.unheard().contains(transport.self()))
                 .flatMap(stored -> said.filter(last -> last.hearing().equals(stored.hearing())))
-                .ifPresent(last -> witness.forget(last.testimony()));
+                .ifPresent(last -> witness.noteStored(last.testimony()));
+        if (said.filter(last -> last.hearing().leadership() == question.id().leadership())
+                .isEmpty()) {
+            witness.doubtStored();
+        }
         Testimony own = witness.testify();
         if (said.filter(last -> last.hearing().equals(question.id())).isEmpty()) {
             said = Optional.of(new Said(question.id(), own));

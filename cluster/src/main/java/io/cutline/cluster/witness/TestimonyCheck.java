@@ -1,11 +1,10 @@
 package io.cutline.cluster.witness;
 
 import io.cutline.cluster.data.LogLineage;
-import io.cutline.metadata.GroupInfo;
-import io.cutline.metadata.IndexInfo;
 import io.cutline.raft.LeaderLog;
 import io.cutline.raft.RaftReplica;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -47,24 +46,19 @@ public final class TestimonyCheck {
     }
 
     /**
-     * True only if the group has lost an entry of the index's present epoch. That was committed before this call. A leader has applied all
-     * entries of earlier terms and all that it has revealed, and a quorum then shows that no later leader could have made this one.
+     * The loss of an entry of this epoch, if that can be proved. It was committed before this call. A leader has applied all entries of
+     * earlier terms and all that it has revealed, and a quorum then shows that no later leader could have made this one.
      */
-    public CompletableFuture<Boolean> provesLoss(IndexInfo index, GroupInfo group) {
+    public CompletableFuture<List<Verdicts.Loss>> proveLoss(UUID group, int epoch) {
         List<WitnessedEntry> binding =
-                owed.stream().filter(entry -> entry.epoch() == index.epoch()).toList();
+                owed.stream().filter(entry -> entry.epoch() == epoch).toList();
         RaftReplica.Status status = raft.status();
-        if (binding.isEmpty() || status.role() != RaftReplica.Role.LEADER || !hasVotersOf(group, status)) {
-            return CompletableFuture.completedFuture(false);
-        }
         LogLineage applied = lineage.get();
-        return binding.stream().anyMatch(entry -> entry.isMissingFrom(applied))
-                ? raft.confirmLeadership(status.term())
-                : CompletableFuture.completedFuture(false);
-    }
-
-    /** An old disk may name voters that the group has outgrown. Their quorum says nothing of the group, which rebuilds that replica. */
-    private static boolean hasVotersOf(GroupInfo group, RaftReplica.Status status) {
-        return status.members().containsAll(group.members()) || status.members().containsAll(group.target());
+        if (status.role() != RaftReplica.Role.LEADER
+                || binding.stream().noneMatch(entry -> entry.isMissingFrom(applied))) {
+            return CompletableFuture.completedFuture(List.of());
+        }
+        return raft.confirmLeadership(status.term())
+                .thenApply(leads -> leads ? List.of(new Verdicts.Loss(group, epoch, status.members())) : List.of());
     }
 }

@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
 
 /**
  * Holds {@link Hearings} while this node leads the metadata, one at a time, and stores what witnesses say, whether or not cuts are made. It shows each
@@ -24,19 +25,22 @@ public final class TestimonyCollector {
     private final Hearings hearings;
     private final TestimonyLog log;
     private final Scheduler scheduler;
+    private final RandomGenerator random;
 
     /** For those who wait for a hearing that has yet to begin. */
     private CompletableFuture<Void> next = new CompletableFuture<>();
 
     private boolean isAwaited;
     private boolean isUnderWay;
-    private Hearings.Id last = new Hearings.Id(-1, 0);
+    private long lastTerm = -1;
+    private Hearings.Id last = new Hearings.Id(0, 0);
     private Optional<Hearings.Stored> stored = Optional.empty();
 
     /** What is stored, and no leader of its group has been found to have in this term of the metadata. */
     private Testimony unjudged = Testimony.NONE;
 
-    public TestimonyCollector(Hearings hearings, TestimonyLog log, Scheduler scheduler) {
+    public TestimonyCollector(Hearings hearings, TestimonyLog log, Scheduler scheduler, RandomGenerator random) {
+        this.random = random;
         this.hearings = hearings;
         this.log = log;
         this.scheduler = scheduler;
@@ -94,13 +98,18 @@ public final class TestimonyCollector {
             return CompletableFuture.completedFuture(null);
         }
         long term = leading.getAsLong();
-        unjudged = (term == last.term() ? unjudged : log.testimony()).bindingIn(state);
-        Hearings.Id id = new Hearings.Id(term, last.number() + 1);
+        if (term != lastTerm) {
+            lastTerm = term;
+            last = new Hearings.Id(random.nextLong(), 0);
+            unjudged = log.testimony();
+        }
+        unjudged = unjudged.bindingIn(state);
+        Hearings.Id id = new Hearings.Id(last.leadership(), last.number() + 1);
         last = id;
         List<String> up = state.nodes().keySet().stream().filter(state::isUp).toList();
         Hearings.Question question = new Hearings.Question(
                 id, Timings.of(state).patienceWithWitness().toNanos(), stored, List.of(), byVoter(state));
-        return hearings.ask(up, question).thenCompose(answer -> conclude(id, answer));
+        return hearings.ask(up, question).thenCompose(answer -> conclude(term, id, answer));
     }
 
     private Map<String, Testimony> byVoter(ClusterState state) {
@@ -115,17 +124,17 @@ public final class TestimonyCollector {
         return byVoter;
     }
 
-    private CompletableFuture<Void> conclude(Hearings.Id id, Hearings.Answer answer) {
-        ClusterState state = log.appliedState();
-        state.indices().values().stream()
-                .filter(index -> !index.lostWrites()
-                        && answer.verdicts().lostEpochs().getOrDefault(index.uuid(), -1) == index.epoch())
-                .forEach(index -> log.noteLoss(id.term(), index));
+    private CompletableFuture<Void> conclude(long term, Hearings.Id id, Hearings.Answer answer) {
+        for (Verdicts.Loss loss : answer.verdicts().losses()) {
+            log.appliedState()
+                    .indexOf(loss.group())
+                    .filter(index -> !index.lostWrites() && loss.isOf(index))
+                    .ifPresent(index -> log.stop(term, index, loss));
+        }
         // A deposed leader's state may lack an index or an epoch, so only the log may find that an entry does not bind.
         Testimony news = answer.testimony().minus(log.testimony());
         unjudged = unjudged.minus(answer.verdicts().held()).plus(news);
-        CompletableFuture<?> storing =
-                news.isEmpty() ? CompletableFuture.completedFuture(null) : log.store(id.term(), news);
+        CompletableFuture<?> storing = news.isEmpty() ? CompletableFuture.completedFuture(null) : log.store(term, news);
         return storing.thenRunAsync(() -> stored = Optional.of(new Hearings.Stored(id, answer.unheard())), scheduler);
     }
 }

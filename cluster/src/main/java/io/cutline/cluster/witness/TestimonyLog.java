@@ -20,5 +20,5 @@ public interface TestimonyLog {
     CompletableFuture<?> store(long term, Testimony more);
 
     /** Stops an index that has lost writes in that epoch. It may fail in silence, and can be repeated. */
-    void noteLoss(long term, IndexInfo index);
+    void stop(long term, IndexInfo index, Verdicts.Loss why);
 }

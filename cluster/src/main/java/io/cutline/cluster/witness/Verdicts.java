@@ -1,23 +1,38 @@
 package io.cutline.cluster.witness;
 
 import io.cutline.core.wire.Since;
-import java.util.LinkedHashMap;
-import java.util.Map;
+import io.cutline.metadata.IndexInfo;
+import java.util.List;
 import java.util.UUID;
+import java.util.stream.Stream;
 
 /**
  * What groups' leaders have made of testimony.
  *
  * @param held the entries that they have
- * @param lostEpochs by index, an epoch in which one of its groups is proved to have gone back
  */
 @Since(9)
-public record Verdicts(Testimony held, Map<UUID, Integer> lostEpochs) {
-    public static final Verdicts NONE = new Verdicts(Testimony.NONE, Map.of());
+public record Verdicts(Testimony held, List<Loss> losses) {
+    public static final Verdicts NONE = new Verdicts(Testimony.NONE, List.of());
+
+    /** A replica that a quorum of these voters confirms as leader lacks an entry of that epoch. */
+    @Since(9)
+    public record Loss(UUID group, int epoch, List<String> voters) {
+        /**
+         * An old disk may name voters that the group has outgrown, and its node's state may be as old. Their quorum says nothing of the
+         * group, which rebuilds that replica. So only the metadata's leader can tell whether this is the group's loss.
+         */
+        boolean isOf(IndexInfo index) {
+            return epoch == index.epoch()
+                    && index.groups().stream()
+                            .anyMatch(listed -> listed.id().equals(group)
+                                    && (voters.containsAll(listed.members()) || voters.containsAll(listed.target())));
+        }
+    }
 
     public Verdicts plus(Verdicts other) {
-        Map<UUID, Integer> lost = new LinkedHashMap<>(lostEpochs);
-        other.lostEpochs.forEach((index, epoch) -> lost.merge(index, epoch, Math::max));
-        return new Verdicts(held.plus(other.held), lost);
+        return new Verdicts(
+                held.plus(other.held),
+                Stream.concat(losses.stream(), other.losses.stream()).toList());
     }
 }

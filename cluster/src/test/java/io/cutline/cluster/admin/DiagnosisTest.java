@@ -73,7 +73,8 @@ class DiagnosisTest {
         assertThat(health.problems().toString())
                 .contains("no leader that this node can reach", "cannot tell which indices")
                 .doesNotContain("orders");
-        assertThat(health.replicas()).isEqualTo(Diagnosis.of(new Survey(state, true, reports)).replicas());
+        assertThat(health.replicas())
+                .isEqualTo(Diagnosis.of(new Survey(state, true, reports)).replicas());
     }
 
     @Test
@@ -138,7 +139,8 @@ class DiagnosisTest {
     }
 
     private String problems() {
-        return String.join("\n", Diagnosis.of(new Survey(state(), true, reports)).problems());
+        return String.join(
+                "\n", Diagnosis.of(new Survey(state(), true, reports)).problems());
     }
 
     private ClusterState state() {

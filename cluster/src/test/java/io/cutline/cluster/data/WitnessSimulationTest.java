@@ -22,6 +22,8 @@ class WitnessSimulationTest {
         SUDDEN(WitnessSimulationTest::aGroupGoesBackJustAfterAWrite),
         OUTAGE(WitnessSimulationTest::everyNodeRestartsWithAGroupThatGoesBack),
         LATE(WitnessSimulationTest::theOnlyWitnessIsAwayWhenAGroupGoesBack),
+        FORGETFUL(WitnessSimulationTest::theMetadataGoesBackWithAGroup),
+        OUTGROWN(WitnessSimulationTest::aVoterLeadsAloneFromAnOldDisk),
         CHAOS(WitnessSimulationTest::anythingHappens);
 
         @SuppressWarnings("ImmutableEnumChecker") // A method reference.
@@ -109,6 +111,25 @@ class WitnessSimulationTest {
         write(world, world.any(world.names));
         world.sim.run(Duration.ofSeconds(1));
         assertStopsAtOnce(world, () -> world.bystanders().forEach(world::restart));
+    }
+
+    private static void theMetadataGoesBackWithAGroup(WitnessWorld world) {
+        world.electMetadataLeader(world.any(world.voters));
+        writeAWhile(world);
+        write(world, world.any(world.bystanders()));
+        world.sim.run(Duration.ofSeconds(3));
+        assertStopsAtOnce(world, world::metadataForgetsTestimony);
+    }
+
+    private static void aVoterLeadsAloneFromAnOldDisk(WitnessWorld world) {
+        keepSending(world);
+        world.sim.run(Duration.ofSeconds(2));
+        world.voters.stream()
+                .filter(voter -> !voter.equals(world.leader()))
+                .limit(1)
+                .forEach(world::startOutgrown);
+        world.sim.run(Duration.ofSeconds(3));
+        assertThat(world.redEpochs).as("red epochs").isEmpty();
     }
 
     private static void assertStopsAtOnce(WitnessWorld world, Runnable besides) {

@@ -179,6 +179,24 @@ final class WitnessWorld {
         voters.forEach(this::restart);
     }
 
+    /** The metadata's voters start on old disks too, and use a term's number again. */
+    void metadataForgetsTestimony() {
+        stored = Testimony.NONE;
+        metadataTerm--;
+        restart(metadataLeader());
+    }
+
+    /** A voter starts on a disk from its time as the only one, with a state as old, and leads by itself. The group is sound. */
+    void startOutgrown(String name) {
+        start(name);
+        Member old = processes.get(name);
+        List<String> alone = List.of(name);
+        old.known = state.withIndex(index().withGroups(List.of(new GroupInfo(GROUP, 0, 1, alone, alone))));
+        old.applied = log.getFirst();
+        old.ledTerm = 1;
+        old.members = alone;
+    }
+
     /** The operator's word, by which the group goes on from so many entries. */
     void acceptLoss(int entries) {
         change(state.withIndex(index().inNextEpoch()));
@@ -224,6 +242,7 @@ final class WitnessWorld {
         private final Optional<Clearance> clearance;
         private ClusterState known = state;
         private LogLineage applied = log.getLast();
+        private List<String> members = voters;
         private long ledTerm;
         private long ledMetadataTerm;
         private ClusterState appliedState = state;
@@ -232,8 +251,8 @@ final class WitnessWorld {
         Member(SimNode node) {
             this.node = node;
             peers = new PeerWitnesses(node, node, this);
-            TestimonyCollector collector =
-                    new TestimonyCollector(new Hearings(node, node, witness, this::judge, new Tree(3)), this, node);
+            TestimonyCollector collector = new TestimonyCollector(
+                    new Hearings(node, node, witness, this::judge, new Tree(3)), this, node, random);
             Supplier<CompletableFuture<Testimony>> witnesses = bug == Bug.NO_HEARING_BEFORE_CLEARANCE
                     ? () -> CompletableFuture.completedFuture(testimony())
                     : collector::hearAll;
@@ -247,8 +266,9 @@ final class WitnessWorld {
         }
 
         private void catchUp() {
-            if (!sim.network().isBlocked(metadataLeader(), node.self())) {
+            if (members.equals(voters) && !sim.network().isBlocked(metadataLeader(), node.self())) {
                 known = state;
+                witness.see(known);
             }
             if (ledTerm == 0) {
                 applied = log.getLast();
@@ -327,7 +347,7 @@ final class WitnessWorld {
         }
 
         @Override
-        public void noteLoss(long inTerm, IndexInfo index) {
+        public void stop(long inTerm, IndexInfo index, Verdicts.Loss why) {
             commit(inTerm, () -> {
                 if (index().epoch() == index.epoch() && !index().lostWrites()) {
                     redEpochs.add(index.epoch());
@@ -343,12 +363,14 @@ final class WitnessWorld {
 
         @Override
         public Status status() {
-            return new Status(role(), ledTerm > 0 ? ledTerm : term, Optional.empty(), voters, 0, 0);
+            return new Status(role(), ledTerm > 0 ? ledTerm : term, Optional.empty(), members, 0, 0);
         }
 
         @Override
         public CompletableFuture<Boolean> confirmLeadership(long inTerm) {
-            boolean leads = (leader == this && inTerm == term) || bug == Bug.DEPOSED_LEADER_IS_BELIEVED;
+            boolean leads = (leader == this && inTerm == term)
+                    || !members.equals(voters)
+                    || bug == Bug.DEPOSED_LEADER_IS_BELIEVED;
             return later(() -> leads);
         }
 

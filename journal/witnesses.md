@@ -1,0 +1,65 @@
+# Witnesses: noticing a group that has gone back
+
+**The problem.** A volume that is rolled back in place looks like a crash. Only the cuts' ledger could show that writes were gone, and it advances only when a cut covers a whole index.
+So an only replica, or two voters beside a lagging third, lost about half a second of writes with green health. If any shard of the index had no leader, they lost all writes since then ([bug 128](bugs/128-two-processes-at-one-address.md)).
+
+That entry said that no fix exists, since telling another node of each write would be a second replica. That was wrong. To notice the loss takes only the write's place in the log, and its sender gets a reply anyway.
+
+## The design
+
+1. Each reply of a leader names the last entry that it has applied: the index's epoch, the term, when that term began, and the place. The sender's `Witness` notes it before the client hears anything. Reads count too.
+2. An only voter that is its own sender tells a peer first (`PeerWitnesses`).
+3. Twice a second the metadata's leader holds a *hearing* down the tree, and logs what is new (`TestimonyCollector`). That needs no cut.
+4. A replica that opens, or has lived through a recovery election, asks for a hearing of its own. It serves neither documents nor cuts until it has every entry (`Clearance`).
+5. Each stored entry is also shown to its group's leader, until one has it. So a witness that was away still stops the index.
+6. A witness keeps its entries, in memory and in the file `witnessed`, and tells them again to each new leader of the metadata.
+
+## Why a red is never false
+
+An entry is named only after it was committed. A replica accuses its group only if it lacks one, leads with all earlier terms applied, and is *then* confirmed by a quorum.
+
+| what legitimately drops entries | why it accuses nobody |
+| --- | --- |
+| `accept-data-loss`, with or without a salvage | It begins a new epoch. An entry has the epoch in which its request came, so one that straddles the command is void |
+| a restore, or a group that starts empty | The group's id is new |
+| a lineage that has forgotten the term | An entry that it does not reach proves nothing. The cuts' own floor covers that case |
+| a deposed leader, or a follower that lags | No quorum confirms it. It serves nothing until it has caught up |
+| an old disk from a voter's time alone | It confirms itself. The metadata's leader drops a verdict whose voters are not the group's |
+| a rolling upgrade | Below wire level 9 no entry is named, and no hearing is held |
+
+After `accept-metadata-loss` has forgotten an `accept-data-loss`, the index can turn red for the old loss again, as it could by the ledger.
+
+## Options
+
+| option | why not |
+| --- | --- |
+| Carry entries in the replies to cuts' beats, and keep them in the `Ledger` | The first plan. The ledger is posted whole with each cut, and keeps the higher place, which hides a late witness's entry behind new writes. An entry that arrives during a round may also be later than its instant, and would accuse a leader that has handed over |
+| Keep them in the cluster's state | Every node would store a new state each second, most of all in an outage |
+| Each witness sends to the metadata's leader | A thousand senders of a thousand groups make a million entries a second there. Relays merge them |
+| Forget an entry once a cut covers its index | It saves the log two entries a second, but rests on clocks: a cut from the old disk covers the index too |
+| Take the epoch from the term | Each forced change adds a million to the term, so a term can run ahead of its epoch |
+| Sync the entry at the witness before the client is answered | It would close the last half second, for a second sync in each write's path. Not built |
+| Refuse writes that no peer can witness | Promise 8 has a shard go on for 60 s without anyone |
+| Wait for a silent witness without end | Any paused node would then keep every restarted replica closed |
+
+## What went wrong
+
+- **A false red, in `FormingTest`.** A sole seed started on a disk from its time alone, and judged by its own state, which was as old, that its voters were the group's. The check moved to the metadata's leader.
+- **Witnesses first forgot what the metadata had stored** (bug 367, found by an independent test). In a cluster of three or four, two old disks are mostly the metadata's too, so 13 writes went with green health. Old disks also use a term's number again, so each leadership has a random id.
+- **A witness that was cut off had its entries only in memory** (bug 368, likewise), for up to a minute. A clean stop lost them, and 20 writes with them.
+
+## The tests
+
+`WitnessSimulationTest` runs the real witnesses, hearings and clearances around a modelled log, with no cuts. It has six stories and six planted bugs. `WitnessedLossTest` has real nodes and old disks, and `repro/run_all 128` real volumes.
+
+## The cost
+
+- An only voter's own writes wait a round trip more. A peer that falls silent costs 10 ms once, and a node that reaches nobody waits at most a second, once.
+- Two rounds of the tree a second, and under writes two more entries in the metadata's log, and one small synced file on each node. Among many small nodes hearings are four times rarer.
+- A replica that opens waits up to 2 s for a node that is silent and still listed as up.
+
+## What is left
+
+- A node that reaches no other acknowledges writes to its only replicas, and is then rolled back. No survivor differs from a run in which it crashed instead, and after a crash it must open.
+- The only witness is killed within about half a second of the write, and the group goes back too.
+- While every witness is silent, the group answers without the writes. It turns red when one is heard.
