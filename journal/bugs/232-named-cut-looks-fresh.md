@@ -2,7 +2,7 @@
 
 Found by a model's independent check of the promises. The code is in fd08bf64 too.
 
-**How it showed.** With wrong wall clocks, 255 of 3,681 answers had too small an `age_ms`. All were at named cuts, and their rows were right (`repro/open/named_cut_looks_fresh.py`).
+**How it showed.** With wrong wall clocks, 255 of 3,681 answers had too small an `age_ms`. All were at named cuts, and their rows were right (`repro/fixed/named_cut_looks_fresh.py`).
 
 **The cause.** The age was the answering node's wall clock less that of the node which named the cut.
 
@@ -14,6 +14,12 @@ A model's review showed two gaps in that. So a node that starts now asks the met
 **A stop of every node.** The monotonic clock outlasts a process. So each node notes its times in the file `sightings`, within a second, and its next process takes them over in the same boot, on Linux.
 The tests are `LateChangesTest.aRestartedNodeKeeps…` and the script with `restart`.
 
-**What is left.** Wall clocks still count for the time before a node's reboot or its upgrade to this build, until a voter that knows better has answered, and below level 8 (`repro/open/named_cut_looks_fresh.py reboot`).
+**What was left.** Wall clocks still counted for the time before a node's reboot or its upgrade to this build, until a voter that knows better has answered, and below level 8 (`repro/fixed/named_cut_looks_fresh.py reboot`).
 Two runs that differ only in the length of a stop of every machine, with the wall clocks set to agree, look the same to all. So the only safe age would be a constant of many years, for every named cut after every such stop.
 That would keep the letter of the promise, and make the age useless wherever clocks are right. It was not built.
+
+**The rest: say that it is unknown.** That argument assumes that the answer has a number. Now `age_ms` is `null` unless some monotonic clock reaches back to before the cut was listed. A node used to count from when it first saw the cut,
+and to pass that on to its peers as if it were proof. It now has no reading for a cut that was in its first state, until a voter or its own file gives one. A cut with no age at listing, as one found again after a loss of the metadata, has none either.
+`named_cut_looks_fresh.py reboot` failed before, and `LateChangesTest.aRestartedNodeKeeps…` now asks for no age after another boot.
+
+A reading that 09c368c4 noted or sends is still believed, with the wall clock as a second bound. Otherwise every named cut would lose its age in the upgrade.

@@ -1,5 +1,8 @@
 package io.cutline.cut;
 
+import com.google.common.collect.Comparators;
+import java.time.temporal.ChronoUnit;
+import java.util.OptionalLong;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.Scheduler;
@@ -65,7 +68,7 @@ final class CutBoard implements Cuts {
     @Override
     public synchronized CompletableFuture<CutLease> acquire(Wanted wanted) {
         Waiter waiter = new Waiter(wanted, scheduler.nanoTime(), new CompletableFuture<>());
-        find(waiter).ifPresentOrElse(found -> waiter.lease().complete(new Lease(found)), () -> waiters.add(waiter));
+        find(waiter).ifPresentOrElse(found -> waiter.lease().complete(new Lease(found, wanted.maxStaleness())), () -> waiters.add(waiter));
         return waiter.lease();
     }
 
@@ -172,7 +175,7 @@ final class CutBoard implements Cuts {
             Optional<IndexInfo> deleted = deletedAmong(waiter.wanted().indices());
             Optional<IndexInfo> restoring = restoringAmong(waiter.wanted().indices());
             if (found.isPresent()) {
-                Lease lease = new Lease(found.get());
+                Lease lease = new Lease(found.get(), waiter.wanted().maxStaleness());
                 if (!waiter.lease().complete(lease)) {
                     lease.close();
                 }
@@ -296,7 +299,7 @@ final class CutBoard implements Cuts {
     }
 
     synchronized CutLease lease(DatedCut dated) {
-        return new Lease(dated);
+        return new Lease(dated, ChronoUnit.FOREVER.getDuration());
     }
 
     /** The cuts that a query may still be given, oldest first. */
@@ -314,10 +317,24 @@ final class CutBoard implements Cuts {
 
     private final class Lease implements CutLease {
         private final DatedCut dated;
+        private final long grantedMillis;
+        private final long lostWhenGrantedNanos;
 
-        Lease(DatedCut dated) {
+        /** @param mostStale the cut was no older than this when it was tested, or is from after its query began */
+        Lease(DatedCut dated, Duration mostStale) {
             this.dated = dated;
+            lostWhenGrantedNanos = lostNanos();
+            grantedMillis = Comparators.min(Duration.ofMillis(ageMillis()), mostStale).plusNanos(999_999).toMillis();
             leases.add(this);
+        }
+
+        private long lostNanos() {
+            return catalog.otherClocks().lostNanosSince(dated.beforeNanos());
+        }
+
+        @Override
+        public OptionalLong grantedAgeMillis() {
+            return OptionalLong.of(grantedMillis + Math.ceilDiv(Math.max(0, lostNanos() - lostWhenGrantedNanos), 1_000_000));
         }
 
         @Override

@@ -1,5 +1,6 @@
 package io.cutline.cut;
 
+import java.util.stream.Stream;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.Rpc;
@@ -112,6 +113,9 @@ final class RecentCuts {
                 .thenCompose(found -> found.isEmpty() && mayBeOnItsWay(id)
                         ? arrivalOf(id).thenCompose(_ -> lookUp(id))
                         : CompletableFuture.completedFuture(found.or(() -> find(id))))
+                .thenCompose(found -> found.isEmpty() && mayHaveMissed(id)
+                        ? ask(othersThatMayHaveIt(), id)
+                        : CompletableFuture.completedFuture(found))
                 .thenApply(found -> lease(found.orElseThrow(() -> gone(id))))
                 .whenComplete((lease, failure) -> {
                     if (failure != null) {
@@ -155,19 +159,39 @@ final class RecentCuts {
         if (known.isPresent()) {
             return CompletableFuture.completedFuture(known);
         }
+        return ask(neighbours().filter(catalog.state()::isUp).limit(MOST_ASKED), id);
+    }
+
+    private Stream<String> neighbours() {
+        return new Grid(catalog.state().nodes().keySet(), tree).neighbours(transport.self()).stream();
+    }
+
+    /** Whether the id lies among those that this node remembers, or just after them. */
+    private synchronized boolean mayHaveMissed(long id) {
+        return id - newest.id() <= MOST_IDS_AHEAD && entries.keySet().stream().anyMatch(known -> known < id);
+    }
+
+    /**
+     * An assembler that is cut off may alone have its last cut, and answers at it before it is listed as up again. These are asked last,
+     * since one that is down takes long to say nothing.
+     */
+    private Stream<String> othersThatMayHaveIt() {
         ClusterState state = catalog.state();
+        return Stream.concat(
+                        state.metadata().members().stream(),
+                        neighbours().filter(node -> !state.isUp(node)).limit(MOST_ASKED))
+                .distinct();
+    }
+
+    private CompletableFuture<Optional<DatedCut>> ask(Stream<String> nodes, long id) {
         long askedNanos = scheduler.nanoTime();
         CompletableFuture<Optional<DatedCut>> first = new CompletableFuture<>();
-        CompletableFuture.allOf(new Grid(state.nodes().keySet(), tree)
-                        .neighbours(transport.self()).stream()
-                                .filter(state::isUp)
-                                .limit(MOST_ASKED)
-                                .map(node -> transport
-                                        .call(node, RECALL, new Question(id), PATIENCE)
-                                        .thenAccept(answer -> answer.cut()
-                                                .ifPresent(cut -> first.complete(Optional.of(
-                                                        new DatedCut(cut, askedNanos - answer.ageNanos()))))))
-                                .toArray(CompletableFuture[]::new))
+        CompletableFuture.allOf(nodes.map(node -> transport
+                                .call(node, RECALL, new Question(id), PATIENCE)
+                                .thenAccept(answer -> answer.cut()
+                                        .ifPresent(cut -> first.complete(
+                                                Optional.of(new DatedCut(cut, askedNanos - answer.ageNanos()))))))
+                        .toArray(CompletableFuture[]::new))
                 .whenComplete((_, _) -> first.complete(Optional.empty()));
         return first;
     }

@@ -171,6 +171,19 @@ class CutServiceTest {
         assertThatThrownBy(() -> acquire(wanted, Duration.ofSeconds(15))).hasMessageContaining("cutline.max_staleness");
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 100, 270, 1000})
+    void aQueryIsToldNoAgeOverItsMaxStalenessHoweverLateItWakes(int mostMillis) {
+        var wanted = new Cuts.Wanted(world.wanted(false, "a").indices(), 0, false, Duration.ofMillis(mostMillis));
+        CutLease lease = acquire(wanted, Duration.ofSeconds(1));
+        world.sim.run(Duration.ofSeconds(2));
+        long granted = lease.grantedAgeMillis().orElseThrow();
+        assertThat(granted).isBetween(Math.min(mostMillis, 100L), (long) mostMillis);
+
+        world.tellEveryNode(_ -> Duration.ofSeconds(7).toNanos());
+        assertThat(lease.grantedAgeMillis()).hasValue(granted + 7000);
+    }
+
     @Test
     void aQuickElectionLeavesNoIndexOutOfAnyCut() {
         world.node("n4").crash();

@@ -2,6 +2,9 @@ package io.cutline.cut;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutline.metadata.NodeInfo;
+import java.util.TreeMap;
+import java.util.Map;
 import io.cutline.cluster.data.LocalShards;
 import io.cutline.metadata.IndexInfo;
 import io.cutline.shard.Shard;
@@ -98,6 +101,29 @@ class RecentCutsTest {
         world.start("n9");
         world.sim.run(Duration.ofSeconds(5));
         assertReadableOn("n9");
+    }
+
+    @Test
+    void aCutThatOnlyAnAssemblerHasIsFoundThoughThatIsListedAsDown() {
+        CutWorld flat = new CutWorld(1, CutWorld.Bug.NONE, CutWorld.Shape.FLAT);
+        flat.sim.run(Duration.ofSeconds(2));
+        int logged = flat.metadata.committed().size();
+        flat.sim.runUntil(() -> flat.metadata.committed().size() > logged, Duration.ofSeconds(1));
+        flat.sim.run(Duration.ofMillis(2));
+        flat.sim.network().isolate("n0", flat.nodes);
+        flat.metadata.elect("n1", "n2");
+        Map<String, NodeInfo> nodes = new TreeMap<>(flat.state.nodes());
+        nodes.put("n0", nodes.get("n0").asDown());
+        flat.state = flat.state.withNodes(nodes);
+        flat.sim.run(Duration.ofSeconds(3));
+        long lone = flat.cuts("n0").acquire(flat.wanted(false, "a")).join().cut().id();
+        assertThat(lone).isEqualTo(logged + 1);
+        flat.sim.network().heal();
+
+        CompletableFuture<CutLease> recalled = flat.cuts("n3").recall(lone);
+        flat.sim.run(Duration.ofSeconds(1));
+
+        assertThat(recalled).isCompletedWithValueMatching(lease -> lease.cut().id() == lone);
     }
 
     @Test

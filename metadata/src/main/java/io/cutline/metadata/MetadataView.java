@@ -1,5 +1,6 @@
 package io.cutline.metadata;
 
+import java.util.Optional;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -55,9 +56,9 @@ public interface MetadataView {
         return new FormerNames();
     }
 
-    /** How long a named cut may have been listed, as far as this node has seen since it started. No wall clock counts in it. */
-    default Duration listedFor(NamedCut cut) {
-        return Duration.ZERO;
+    /** How long a named cut may have been listed. Empty if no monotonic clock that this node knows of reaches back so far. */
+    default Optional<Duration> listedFor(NamedCut cut) {
+        return Optional.empty();
     }
 
     /** A state that holds every change acknowledged before this call. Fails with UNAVAILABLE after a few seconds without a leader. */

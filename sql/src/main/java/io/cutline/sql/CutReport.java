@@ -1,5 +1,7 @@
 package io.cutline.sql;
 
+import java.util.stream.LongStream;
+import java.util.OptionalLong;
 import io.cutline.cut.Cut;
 import io.cutline.metadata.IndexInfo;
 import java.util.LinkedHashMap;
@@ -10,21 +12,22 @@ import java.util.stream.Stream;
 /**
  * The cut that a statement read, as clients are told of it.
  *
- * @param ageMillis the cut holds every write acknowledged more than this long before the statement began
+ * @param ageMillis the cut holds every write acknowledged more than this long before the statement began. Empty if unknown
  * @param indices every index that the statement names
  */
-public record CutReport(Cut cut, long ageMillis, List<IndexInfo> indices) {
+public record CutReport(Cut cut, OptionalLong ageMillis, List<IndexInfo> indices) {
     /** The report for two statements that read the same cut. */
     public CutReport with(CutReport other) {
         Map<String, IndexInfo> both = new LinkedHashMap<>();
         Stream.concat(indices.stream(), other.indices.stream()).forEach(index -> both.put(index.name(), index));
-        return new CutReport(cut, Math.min(ageMillis, other.ageMillis), List.copyOf(both.values()));
+        OptionalLong age = LongStream.concat(ageMillis.stream(), other.ageMillis.stream()).min();
+        return new CutReport(cut, age, List.copyOf(both.values()));
     }
 
     /** The CUT of the public interface. The names of cuts and indices hold nothing that JSON would escape. */
     public String toJson(boolean withSeqNos) {
         StringBuilder json = new StringBuilder(withSeqNos ? 4096 : 64);
-        json.append("{\"id\":\"").append(cut.id()).append("\",\"age_ms\":").append(ageMillis);
+        json.append("{\"id\":\"").append(cut.id()).append("\",\"age_ms\":").append(ageMillis.isPresent() ? Long.toString(ageMillis.getAsLong()) : "null");
         cut.name()
                 .ifPresent(
                         name -> json.append(",\"name\":\"").append(name.text()).append('"'));

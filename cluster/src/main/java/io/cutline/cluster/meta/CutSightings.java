@@ -1,5 +1,9 @@
 package io.cutline.cluster.meta;
 
+import com.google.common.collect.Sets;
+import java.util.stream.Collectors;
+import java.util.Set;
+import java.util.OptionalLong;
 import io.cutline.metadata.ClusterState;
 import io.cutline.metadata.NamedCut;
 import java.util.HashMap;
@@ -7,24 +11,32 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 
-/** For each named cut, a reading of this node's clock from before it was listed, or else from when the node first saw it. Thread-safe. */
+/** For each named cut, a reading of this node's clock from before it was listed, if there is one. Thread-safe. */
 final class CutSightings {
     private volatile Map<UUID, Long> byPin = Map.of();
+    private Set<UUID> listed = Set.of();
 
-    /** Must be told of each state, before any reader can see that. */
-    synchronized void note(ClusterState state, long unlistedNanos) {
-        Map<UUID, Long> next = new HashMap<>();
-        for (NamedCut cut : state.namedCuts()) {
-            next.put(cut.pin(), byPin.getOrDefault(cut.pin(), unlistedNanos));
-        }
+    /**
+     * Must be told of each state, before any reader can see that.
+     *
+     * @param currentNanos when the state before it was last known to be the newest, if ever
+     */
+    synchronized void note(ClusterState state, OptionalLong currentNanos) {
+        Set<UUID> pins = state.namedCuts().stream().map(NamedCut::pin).collect(Collectors.toSet());
+        Map<UUID, Long> next = new HashMap<>(byPin);
+        next.keySet().retainAll(pins);
+        currentNanos.ifPresent(nanos -> Sets.difference(pins, listed).forEach(pin -> next.putIfAbsent(pin, nanos)));
+        listed = pins;
         byPin = next;
     }
 
     /** Takes a peer's word that a cut may have been listed as early as that. */
     synchronized void inherit(UUID pin, long unlistedNanos) {
-        Map<UUID, Long> next = new HashMap<>(byPin);
-        next.computeIfPresent(pin, (_, own) -> own - unlistedNanos < 0 ? own : unlistedNanos);
-        byPin = next;
+        if (listed.contains(pin)) {
+            Map<UUID, Long> next = new HashMap<>(byPin);
+            next.merge(pin, unlistedNanos, (own, told) -> own - told < 0 ? own : told);
+            byPin = next;
+        }
     }
 
     /** Takes those of this node's last process, before the first state. */

@@ -275,11 +275,10 @@ public final class MetadataClient implements MetadataView {
     }
 
     @Override
-    public Duration listedFor(NamedCut cut) {
-        return Duration.ofNanos(cutSightings
+    public Optional<Duration> listedFor(NamedCut cut) {
+        return cutSightings
                 .of(cut)
-                .map(since -> scheduler.nanoTime() - since + otherClocks.lostNanosSince(since))
-                .orElse(0L));
+                .map(since -> Duration.ofNanos(scheduler.nanoTime() - since + otherClocks.lostNanosSince(since)));
     }
 
     CutSightings cutSightings() {
@@ -604,7 +603,7 @@ public final class MetadataClient implements MetadataView {
     private void adopt(MetadataCalls.Stamp stamp, ClusterState next) {
         if (next.version() > state().version()) {
             formerNames.note(state(), next);
-            cutSightings.note(next, polledNanos.orElseGet(scheduler::nanoTime));
+            cutSightings.note(next, polledNanos);
             lastRevocation = mayRevoke(state(), next) ? next.version() : lastRevocation;
             versionedState = new VersionedState(stamp, next);
             listeners.forEach(listener -> listener.accept(next));

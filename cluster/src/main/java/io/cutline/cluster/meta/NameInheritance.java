@@ -1,5 +1,6 @@
 package io.cutline.cluster.meta;
 
+import java.util.LinkedHashMap;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
@@ -10,7 +11,6 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 
 /** Lets a node that has just started judge patterns at earlier cuts, by the {@link FormerNames} of the metadata's voters. They tell it the ages of named cuts too. */
 public final class NameInheritance {
@@ -35,11 +35,13 @@ public final class NameInheritance {
     public static void start(Transport transport, Scheduler scheduler, MetadataClient metadata) {
         FormerNames own = metadata.formerNames();
         transport.serve(ASK, (_, _) -> CompletableFuture.completedFuture(own.memory()));
-        transport.serve(
-                ASK_AGES,
-                (_, _) -> CompletableFuture.completedFuture(new Ages(metadata.state().namedCuts().stream()
-                        .collect(Collectors.toMap(
-                                NamedCut::pin, cut -> metadata.listedFor(cut).toNanos())))));
+        transport.serve(ASK_AGES, (_, _) -> {
+            Map<UUID, Long> known = new LinkedHashMap<>();
+            for (NamedCut cut : metadata.state().namedCuts()) {
+                metadata.listedFor(cut).ifPresent(age -> known.put(cut.pin(), age.toNanos()));
+            }
+            return CompletableFuture.completedFuture(new Ages(known));
+        });
         metadata.joined()
                 .thenRun(() -> metadata.state().metadata().members().stream()
                         .filter(voter -> !voter.equals(transport.self())

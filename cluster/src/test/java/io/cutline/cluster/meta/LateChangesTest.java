@@ -319,7 +319,7 @@ class LateChangesTest {
 
         assertThat(clients.values())
                 .allSatisfy(client ->
-                        assertThat(client.listedFor(cut)).isBetween(Duration.ofSeconds(40), Duration.ofSeconds(45)));
+                        assertThat(client.listedFor(cut).orElseThrow()).isBetween(Duration.ofSeconds(40), Duration.ofSeconds(45)));
     }
 
     @ParameterizedTest(name = "on {0}")
@@ -362,7 +362,7 @@ class LateChangesTest {
         late.start(_ -> true, () -> true, _ -> {});
         sim.run(Duration.ofSeconds(3));
 
-        assertThat(late.listedFor(cut)).isBetween(Duration.ofSeconds(40), Duration.ofSeconds(45));
+        assertThat(late.listedFor(cut).orElseThrow()).isBetween(Duration.ofSeconds(40), Duration.ofSeconds(45));
     }
 
     @ParameterizedTest
@@ -387,8 +387,11 @@ class LateChangesTest {
         next.start(_ -> true, () -> true, _ -> {});
         sim.run(Duration.ofSeconds(3));
 
-        Duration least = Duration.ofSeconds(how.equals("same boot") ? 40 : 1);
-        assertThat(next.listedFor(cut)).isBetween(least, least.plusSeconds(5));
+        if (how.equals("same boot")) {
+            assertThat(next.listedFor(cut).orElseThrow()).isBetween(Duration.ofSeconds(40), Duration.ofSeconds(45));
+        } else {
+            assertThat(next.listedFor(cut)).isEmpty();
+        }
     }
 
     @Test

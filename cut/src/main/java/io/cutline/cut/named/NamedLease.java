@@ -1,5 +1,6 @@
 package io.cutline.cut.named;
 
+import java.util.OptionalLong;
 import io.cutline.cut.Cut;
 import io.cutline.cut.CutLease;
 import io.cutline.metadata.ClusterState;
@@ -12,8 +13,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 
-/** A named cut in use. It leases nothing, since the pins keep the rows. Its age goes by wall clocks, as it outlasts every process. */
-public record NamedLease(Cut cut, long ageMillis) implements CutLease {
+/**
+ * A named cut in use. It leases nothing, since the pins keep the rows.
+ *
+ * @param isAgeKnown false if only wall clocks reach back to the naming
+ */
+public record NamedLease(Cut cut, long ageMillis, boolean isAgeKnown) implements CutLease {
     /** A shard is asked for the pin, and not for a number that it may have used again. So the cut holds in later epochs too. */
     public static NamedLease on(NamedCut named, ClusterState state, InstantSource clock) {
         Map<UUID, Cut.Numbers> numbers = new LinkedHashMap<>();
@@ -24,12 +29,17 @@ public record NamedLease(Cut cut, long ageMillis) implements CutLease {
         var name = Optional.of(new Cut.Name(named.name(), named.pin()));
         return new NamedLease(
                 new Cut(named.cutId(), numbers, named.metadataVersion(), List.of(), name),
-                Math.max(0, clock.millis() - named.takenMillis()) + 1);
+                Math.max(0, clock.millis() - named.takenMillis()) + 1, false);
     }
 
-    /** A wall clock may be behind, or have been set back. */
+    /** With an age that monotonic clocks have measured. A wall clock may be behind, or have been set back. */
     public NamedLease olderThan(Duration seen) {
-        return new NamedLease(cut, Math.max(ageMillis, seen.toMillis() + 1));
+        return new NamedLease(cut, Math.max(ageMillis, seen.toMillis() + 1), true);
+    }
+
+    @Override
+    public OptionalLong knownAgeMillis() {
+        return isAgeKnown ? OptionalLong.of(ageMillis) : OptionalLong.empty();
     }
 
     @Override

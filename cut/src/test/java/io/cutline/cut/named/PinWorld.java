@@ -234,12 +234,12 @@ final class PinWorld {
 
         @Override
         public CompletableFuture<CutLease> acquire(Wanted wanted) {
-            return call(() -> new NamedLease(takeCut(), 0));
+            return call(() -> new NamedLease(takeCut(), 0, true));
         }
 
         @Override
         public CompletableFuture<CutLease> recall(long id) {
-            return call(() -> new NamedLease(cuts.get((int) id - 1), 0));
+            return call(() -> new NamedLease(cuts.get((int) id - 1), 0, true));
         }
     }
 

@@ -56,8 +56,13 @@ record AskedCut(String text) {
     }
 
     private static CutLease leaseOn(NamedCut cut, ClusterState state, SqlService.Host host) {
-        return NamedLease.on(cut, state, host.clock())
-                .olderThan(host.catalog().listedFor(cut).plusMillis(cut.firstAgeMillis()));
+        NamedLease lease = NamedLease.on(cut, state, host.clock());
+        // A cut that was listed again after a loss of the metadata has no first age.
+        return host.catalog()
+                .listedFor(cut)
+                .filter(_ -> cut.firstAgeMillis() > 0)
+                .map(listed -> lease.olderThan(listed.plusMillis(cut.firstAgeMillis())))
+                .orElse(lease);
     }
 
     /** An answer from a named cut gives its id too. Several may have one id, each for other indices. */

@@ -175,7 +175,7 @@ final class HeldAliases implements MetadataView {
     }
 
     @Override
-    public Duration listedFor(NamedCut cut) {
+    public Optional<Duration> listedFor(NamedCut cut) {
         return current.listedFor(cut);
     }
 

@@ -1,5 +1,7 @@
 package io.cutline.sql.session;
 
+import io.cutline.sql.CutReport;
+import java.util.OptionalLong;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.cut.Cut;
@@ -20,6 +22,7 @@ final class HeldCut implements AutoCloseable {
     private final long leastId;
 
     private boolean held = true;
+    private boolean wasRead;
     private int statements;
 
     /** @param whose what an error calls it, before its id */
@@ -54,7 +57,9 @@ final class HeldCut implements AutoCloseable {
             }
         }
         statements++;
-        return new Snapshot(lease, wanted.indices(), this::statementEnded);
+        OptionalLong age = wasRead ? lease.knownAgeMillis() : lease.grantedAgeMillis();
+        wasRead = true;
+        return new Snapshot(new CutReport(cut, age, wanted.indices()), this::statementEnded);
     }
 
     private synchronized void statementEnded() {

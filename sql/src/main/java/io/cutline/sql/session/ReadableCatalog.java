@@ -1,5 +1,6 @@
 package io.cutline.sql.session;
 
+import java.util.Optional;
 import com.google.common.collect.Maps;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
@@ -38,7 +39,7 @@ record ReadableCatalog(MetadataView whole, Caller caller) implements MetadataVie
     }
 
     @Override
-    public Duration listedFor(NamedCut cut) {
+    public Optional<Duration> listedFor(NamedCut cut) {
         return whole.listedFor(cut);
     }
 

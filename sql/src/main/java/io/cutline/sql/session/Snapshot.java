@@ -19,8 +19,13 @@ record Snapshot(Optional<CutReport> report, Runnable release) implements AutoClo
 
     private static final Cut NO_CUT = new Cut(0, Map.of());
 
+    /** For the statement that asked for the lease. */
     Snapshot(CutLease lease, List<IndexInfo> indices, Runnable release) {
-        this(Optional.of(new CutReport(lease.cut(), lease.ageMillis(), indices)), once(release));
+        this(new CutReport(lease.cut(), lease.grantedAgeMillis(), indices), release);
+    }
+
+    Snapshot(CutReport report, Runnable release) {
+        this(Optional.of(report), once(release));
     }
 
     private static Runnable once(Runnable action) {

@@ -2,7 +2,7 @@
 
 A cut holds every write acknowledged more than `age_ms` before the query, and wall clocks may be set to anything.
 With the argument `control` the clock is left alone. With `restart` the node is started again.
-With `reboot` it also loses what it knew by the clock of its boot, which is expected to fail. Needs gcc.
+With `reboot` it also loses what it knew by the clock of its boot, and must then give no age. Needs gcc.
 """
 
 import os
@@ -50,6 +50,8 @@ with Cluster(1, "512m", "-Dcutline.cores=2") as c:
     answer = c.sql(0, "SELECT count(*) FROM t", cut="kept")
     must("10 s later:", answer)
 age = answer[1]["cut"]["age_ms"]
-if age < 10000 and answer[1]["rows"] == [[0]]:
+if age is None and "reboot" not in sys.argv:
+    end("BUG: the age is unknown, though the clock of this boot reaches back to the naming", 1)
+if age is not None and age < 10000 and answer[1]["rows"] == [[0]]:
     end(f"BUG: a cut that is said to be {age} ms old lacks a write that was acknowledged 10 s ago", 1)
 end("ok", 0)
