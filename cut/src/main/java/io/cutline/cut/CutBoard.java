@@ -1,8 +1,6 @@
 package io.cutline.cut;
 
 import com.google.common.collect.Comparators;
-import java.time.temporal.ChronoUnit;
-import java.util.OptionalLong;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.Scheduler;
@@ -11,6 +9,7 @@ import io.cutline.metadata.GroupInfo;
 import io.cutline.metadata.IndexInfo;
 import io.cutline.metadata.MetadataView;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -20,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -68,7 +68,10 @@ final class CutBoard implements Cuts {
     @Override
     public synchronized CompletableFuture<CutLease> acquire(Wanted wanted) {
         Waiter waiter = new Waiter(wanted, scheduler.nanoTime(), new CompletableFuture<>());
-        find(waiter).ifPresentOrElse(found -> waiter.lease().complete(new Lease(found, wanted.maxStaleness())), () -> waiters.add(waiter));
+        find(waiter)
+                .ifPresentOrElse(
+                        found -> waiter.lease().complete(new Lease(found, wanted.maxStaleness())),
+                        () -> waiters.add(waiter));
         return waiter.lease();
     }
 
@@ -324,7 +327,9 @@ final class CutBoard implements Cuts {
         Lease(DatedCut dated, Duration mostStale) {
             this.dated = dated;
             lostWhenGrantedNanos = lostNanos();
-            grantedMillis = Comparators.min(Duration.ofMillis(ageMillis()), mostStale).plusNanos(999_999).toMillis();
+            grantedMillis = Comparators.min(Duration.ofMillis(ageMillis()), mostStale)
+                    .plusNanos(999_999)
+                    .toMillis();
             leases.add(this);
         }
 
@@ -334,7 +339,8 @@ final class CutBoard implements Cuts {
 
         @Override
         public OptionalLong grantedAgeMillis() {
-            return OptionalLong.of(grantedMillis + Math.ceilDiv(Math.max(0, lostNanos() - lostWhenGrantedNanos), 1_000_000));
+            return OptionalLong.of(
+                    grantedMillis + Math.ceilDiv(Math.max(0, lostNanos() - lostWhenGrantedNanos), 1_000_000));
         }
 
         @Override

@@ -1,6 +1,5 @@
 package io.cutline.cut;
 
-import java.util.stream.Stream;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.Rpc;
@@ -20,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * The cuts that an answer may have named of late, by id, so that any node can read one again. Each is remembered for as long as

@@ -2,15 +2,15 @@ package io.cutline.cut;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cutline.metadata.NodeInfo;
-import java.util.TreeMap;
-import java.util.Map;
 import io.cutline.cluster.data.LocalShards;
 import io.cutline.metadata.IndexInfo;
+import io.cutline.metadata.NodeInfo;
 import io.cutline.shard.Shard;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
@@ -116,7 +116,8 @@ class RecentCutsTest {
         nodes.put("n0", nodes.get("n0").asDown());
         flat.state = flat.state.withNodes(nodes);
         flat.sim.run(Duration.ofSeconds(3));
-        long lone = flat.cuts("n0").acquire(flat.wanted(false, "a")).join().cut().id();
+        long lone =
+                flat.cuts("n0").acquire(flat.wanted(false, "a")).join().cut().id();
         assertThat(lone).isEqualTo(logged + 1);
         flat.sim.network().heal();
 

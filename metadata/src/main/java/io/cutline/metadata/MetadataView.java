@@ -1,7 +1,7 @@
 package io.cutline.metadata;
 
-import java.util.Optional;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 

@@ -1,12 +1,12 @@
 package io.cutline.sql;
 
-import java.util.stream.LongStream;
-import java.util.OptionalLong;
 import io.cutline.cut.Cut;
 import io.cutline.metadata.IndexInfo;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -20,14 +20,18 @@ public record CutReport(Cut cut, OptionalLong ageMillis, List<IndexInfo> indices
     public CutReport with(CutReport other) {
         Map<String, IndexInfo> both = new LinkedHashMap<>();
         Stream.concat(indices.stream(), other.indices.stream()).forEach(index -> both.put(index.name(), index));
-        OptionalLong age = LongStream.concat(ageMillis.stream(), other.ageMillis.stream()).min();
+        OptionalLong age =
+                LongStream.concat(ageMillis.stream(), other.ageMillis.stream()).min();
         return new CutReport(cut, age, List.copyOf(both.values()));
     }
 
     /** The CUT of the public interface. The names of cuts and indices hold nothing that JSON would escape. */
     public String toJson(boolean withSeqNos) {
         StringBuilder json = new StringBuilder(withSeqNos ? 4096 : 64);
-        json.append("{\"id\":\"").append(cut.id()).append("\",\"age_ms\":").append(ageMillis.isPresent() ? Long.toString(ageMillis.getAsLong()) : "null");
+        json.append("{\"id\":\"")
+                .append(cut.id())
+                .append("\",\"age_ms\":")
+                .append(ageMillis.isPresent() ? Long.toString(ageMillis.getAsLong()) : "null");
         cut.name()
                 .ifPresent(
                         name -> json.append(",\"name\":\"").append(name.text()).append('"'));

@@ -1,15 +1,15 @@
 package io.cutline.cluster.meta;
 
 import com.google.common.collect.Sets;
-import java.util.stream.Collectors;
-import java.util.Set;
-import java.util.OptionalLong;
 import io.cutline.metadata.ClusterState;
 import io.cutline.metadata.NamedCut;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Collectors;
 
 /** For each named cut, a reading of this node's clock from before it was listed, if there is one. Thread-safe. */
 final class CutSightings {

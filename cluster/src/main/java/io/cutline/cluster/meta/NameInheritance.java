@@ -1,6 +1,5 @@
 package io.cutline.cluster.meta;
 
-import java.util.LinkedHashMap;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
@@ -8,6 +7,7 @@ import io.cutline.core.wire.Since;
 import io.cutline.metadata.FormerNames;
 import io.cutline.metadata.NamedCut;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;

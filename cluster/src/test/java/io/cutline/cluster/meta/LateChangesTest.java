@@ -318,8 +318,8 @@ class LateChangesTest {
         sim.run(Duration.ofSeconds(10));
 
         assertThat(clients.values())
-                .allSatisfy(client ->
-                        assertThat(client.listedFor(cut).orElseThrow()).isBetween(Duration.ofSeconds(40), Duration.ofSeconds(45)));
+                .allSatisfy(client -> assertThat(client.listedFor(cut).orElseThrow())
+                        .isBetween(Duration.ofSeconds(40), Duration.ofSeconds(45)));
     }
 
     @ParameterizedTest(name = "on {0}")

@@ -1,6 +1,5 @@
 package io.cutline.cut.named;
 
-import java.util.OptionalLong;
 import io.cutline.cut.Cut;
 import io.cutline.cut.CutLease;
 import io.cutline.metadata.ClusterState;
@@ -11,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.UUID;
 
 /**
@@ -29,7 +29,8 @@ public record NamedLease(Cut cut, long ageMillis, boolean isAgeKnown) implements
         var name = Optional.of(new Cut.Name(named.name(), named.pin()));
         return new NamedLease(
                 new Cut(named.cutId(), numbers, named.metadataVersion(), List.of(), name),
-                Math.max(0, clock.millis() - named.takenMillis()) + 1, false);
+                Math.max(0, clock.millis() - named.takenMillis()) + 1,
+                false);
     }
 
     /** With an age that monotonic clocks have measured. A wall clock may be behind, or have been set back. */

@@ -1,14 +1,14 @@
 package io.cutline.sql.session;
 
-import io.cutline.sql.CutReport;
-import java.util.OptionalLong;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.cut.Cut;
 import io.cutline.cut.CutLease;
 import io.cutline.cut.Cuts;
 import io.cutline.metadata.IndexInfo;
+import io.cutline.sql.CutReport;
 import java.time.Duration;
+import java.util.OptionalLong;
 
 /** The cut of a REPEATABLE READ transaction, or one that was asked for by its id. Its lease ends when its holder and the statements have all let go. */
 final class HeldCut implements AutoCloseable {

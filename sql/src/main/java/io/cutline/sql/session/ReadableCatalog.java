@@ -1,6 +1,5 @@
 package io.cutline.sql.session;
 
-import java.util.Optional;
 import com.google.common.collect.Maps;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
@@ -18,6 +17,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
