@@ -32,6 +32,11 @@ public final class SnapshotHost implements Seed.Source {
         return source.fetch(index, group, folders, wanted);
     }
 
+    /** For adoptions, which read the replicas that it has set aside. */
+    public DataFolder dataFolder() {
+        return folder;
+    }
+
     public Path folderOf(UUID group, int shard) {
         return Seed.shardIn(folder.replica(group).path(), shard);
     }

@@ -9,11 +9,12 @@ import io.cutline.core.ErrorCode;
  */
 public record IndexSettings(int shards, int replicas, int maxTermsCount, int groups) {
     public static final int AUTO = 0;
+    public static final int MAX_SHARDS = 4096;
 
     public static final IndexSettings DEFAULT = new IndexSettings(1, 2, 65_000);
 
     public IndexSettings {
-        require("number_of_shards", shards, 1, 4096);
+        require("number_of_shards", shards, 1, MAX_SHARDS);
         require("number_of_replicas", replicas, 0, 63);
         require("max_terms_count", maxTermsCount, 1, Integer.MAX_VALUE);
         if (groups != AUTO) {

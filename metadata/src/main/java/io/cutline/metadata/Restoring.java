@@ -1,5 +1,7 @@
 package io.cutline.metadata;
 
+import io.cutline.core.wire.Added;
+import io.cutline.core.wire.Since;
 import io.cutline.core.ErrorCode;
 import java.util.Optional;
 import java.util.UUID;
@@ -10,9 +12,18 @@ import java.util.function.Predicate;
  *
  * @param manifest the sum of the snapshot's list of this index's files
  * @param failure why the restore was given up
+ * @param adoption if present, the snapshot and its id are an earlier index's, and there is no repository or manifest
  */
 public record Restoring(
-        String repository, String snapshot, UUID snapshotId, String manifest, Optional<String> failure) {
+        String repository, String snapshot, UUID snapshotId, String manifest, Optional<String> failure, @Since(9) @Added(tag = 0) Optional<Adoption> adoption) {
+    public Restoring(String repository, String snapshot, UUID snapshotId, String manifest, Optional<String> failure) {
+        this(repository, snapshot, snapshotId, manifest, failure, Optional.empty());
+    }
+
+    public static Restoring byAdoption(String source, UUID sourceId, Adoption adoption) {
+        return new Restoring("", source, sourceId, "", Optional.empty(), Optional.of(adoption));
+    }
+
     /** Refuses whatever would take its files from such a restore, while that is under way. */
     public static void requireNone(ClusterState state, Predicate<Restoring> harmed) {
         for (IndexInfo index : state.indices().values()) {
@@ -28,11 +39,12 @@ public record Restoring(
 
     /** The first reason stands. */
     public Restoring failed(String reason) {
-        return new Restoring(repository, snapshot, snapshotId, manifest, failure.or(() -> Optional.of(reason)));
+        return new Restoring(repository, snapshot, snapshotId, manifest, failure.or(() -> Optional.of(reason)), adoption);
     }
 
     String describe(IndexInfo index) {
-        String source = "snapshot [" + repository + ":" + snapshot + "]";
+        String source = adoption.map(from -> "the replicas of [" + snapshot + "] on nodes " + from.nodes())
+                .orElse("snapshot [" + repository + ":" + snapshot + "]");
         int ready = index.groups().stream()
                 .filter(GroupInfo::started)
                 .mapToInt(GroupInfo::shardCount)

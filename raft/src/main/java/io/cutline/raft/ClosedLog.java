@@ -1,5 +1,6 @@
 package io.cutline.raft;
 
+import java.util.stream.Stream;
 import io.cutline.raft.recovery.Machine;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -89,6 +90,21 @@ public final class ClosedLog {
         return segment.end().isEmpty()
                 && !segment.read().damaged()
                 && segment.soundEntries().stream().allMatch(entry -> entry.getIndex() < index);
+    }
+
+    /** The sets of nodes of which an entry last needed a majority: two while the voters changed, and none if that is lost. */
+    public List<List<String>> voters() throws IOException {
+        try {
+            return folder.configuration().map(LogEntryProto::getConfigurationEntry).stream()
+                    .flatMap(known -> Stream.of(known.getPeersList(), known.getOldPeersList()))
+                    .filter(peers -> !peers.isEmpty())
+                    .map(peers -> peers.stream()
+                            .map(peer -> peer.getId().toStringUtf8())
+                            .toList())
+                    .toList();
+        } catch (CorruptReplicaException _) {
+            return List.of();
+        }
     }
 
     /** Makes an empty log that carries on from a state. */

@@ -1,6 +1,7 @@
 package io.cutline.snapshot;
 
-import com.google.common.collect.Maps;
+import io.cutline.snapshot.adopt.KeptReplicas;
+import io.cutline.snapshot.adopt.AdoptedShards;
 import io.cutline.cluster.data.Seed;
 import io.cutline.cluster.meta.Command;
 import io.cutline.metadata.GroupInfo;
@@ -15,7 +16,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
@@ -24,16 +24,22 @@ import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Fetches the shards of this node's replicas of restored indices. Thread-safe. */
+/** Fetches the shards of this node's replicas of restored and adopted indices. Thread-safe. */
 final class Fetcher implements Seed.Source {
     private static final Logger LOG = LoggerFactory.getLogger(Fetcher.class);
 
+    /** As a repository's default. */
+    private static final double ADOPTED_BYTES_PER_SECOND = 150 << 20;
+
     private final Parts parts;
+    private final AdoptedShards adopted;
     private final Streams streams = new Streams();
     private final Setbacks setbacks = new Setbacks();
 
-    Fetcher(Parts parts) {
+    Fetcher(Parts parts, KeptReplicas kept) {
         this.parts = parts;
+        this.adopted = new AdoptedShards(
+                parts.transport(), kept, node -> parts.state().nodes().containsKey(node));
     }
 
     @Override
@@ -52,7 +58,7 @@ final class Fetcher implements Seed.Source {
         } catch (CancellationException _) {
             LOG.debug("Group {} is no longer to be restored here", group.id());
         } catch (IOException | RuntimeException e) {
-            if (!isInTouch()) {
+            if (e instanceof AdoptedShards.SourceAway || !isInTouch()) {
                 setbacks.forget(index.uuid());
                 throw e;
             } else if (!setbacks.isHopeless(
@@ -86,33 +92,44 @@ final class Fetcher implements Seed.Source {
     private long[] fetchShards(IndexInfo index, GroupInfo group, IntFunction<Path> folders, BooleanSupplier wanted)
             throws IOException {
         Restoring source = index.restoring().orElseThrow();
-        Manifest manifest =
-                parts.archive(repositoryOf(source)).manifest(new Piece(source.snapshotId(), source.manifest()));
         List<Integer> numbers = IntStream.range(group.firstShard(), group.firstShard() + group.shardCount())
                 .boxed()
                 .toList();
-        Map<Integer, Manifest.Shard> shards = Maps.toMap(numbers, manifest.shards()::get);
+        List<Integer> missing = numbers.stream()
+                .filter(number -> !Files.exists(folders.apply(number)))
+                .toList();
+        if (source.adoption().isPresent()) {
+            SideBySide.map(missing, Streams.AT_ONCE, number -> adopt(index, number, folders.apply(number), wanted));
+            return numbers.stream().mapToLong(source.adoption().get()::seqNoOf).toArray();
+        }
+        List<Manifest.Shard> shards = parts.archive(repositoryOf(source))
+                .manifest(new Piece(source.snapshotId(), source.manifest()))
+                .shards();
         SideBySide.map(
-                numbers.stream()
-                        .filter(number -> !Files.exists(folders.apply(number)))
-                        .toList(),
-                Streams.AT_ONCE,
-                number -> {
-                    Repository repository = repositoryOf(source);
-                    return streams.run(
-                            parts.node().cpu(),
-                            () -> parts.presentSettingsOf(repository).fetchBytesPerSecond(),
-                            wanted,
-                            pace -> {
-                                new ShardCopy(parts.archive(repository), pace)
-                                        .fetch(
-                                                shards.get(number),
-                                                folders.apply(number),
-                                                () -> setbacks.pieceArrived(index.uuid(), source.repository()));
-                                return number;
-                            });
+                missing, Streams.AT_ONCE, number -> restore(index, shards.get(number), folders.apply(number), wanted));
+        return numbers.stream().map(shards::get).mapToLong(Manifest.Shard::seqNo).toArray();
+    }
+
+    private Path restore(IndexInfo index, Manifest.Shard shard, Path folder, BooleanSupplier wanted)
+            throws IOException {
+        Repository repository = repositoryOf(index.restoring().orElseThrow());
+        return streams.run(
+                parts.node().cpu(), () -> parts.presentSettingsOf(repository).fetchBytesPerSecond(), wanted, pace -> {
+                    new ShardCopy(parts.archive(repository), pace)
+                            .fetch(shard, folder, () -> setbacks.pieceArrived(index.uuid(), repository.name()));
+                    return folder;
                 });
-        return shards.values().stream().mapToLong(Manifest.Shard::seqNo).toArray();
+    }
+
+    private Path adopt(IndexInfo index, int shard, Path folder, BooleanSupplier wanted) throws IOException {
+        return streams.run(parts.node().cpu(), () -> ADOPTED_BYTES_PER_SECOND, wanted, pace -> {
+            adopted.fetch(index, shard, folder, (file, bytes) -> {
+                ShardCopy.requireRoomFor(file);
+                pace.before(bytes);
+            });
+            setbacks.forget(index.uuid());
+            return folder;
+        });
     }
 
     private Repository repositoryOf(Restoring source) {

@@ -243,7 +243,11 @@ public final class Restore {
      * @param check throws to stop the waiting. The restore goes on
      */
     public void await(Runnable check) {
-        while (!areOpenIn(parts.state())) {
+        await(parts, indices, check);
+    }
+
+    static void await(Parts parts, List<IndexInfo> indices, Runnable check) {
+        while (!areOpenIn(parts.state(), indices)) {
             check.run();
             LockSupport.parkNanos(LOOK_EVERY.toNanos());
         }
@@ -251,7 +255,7 @@ public final class Restore {
         parts.node().admin().submit(new Command.Together(List.of())).join();
     }
 
-    private boolean areOpenIn(ClusterState state) {
+    private static boolean areOpenIn(ClusterState state, List<IndexInfo> indices) {
         boolean all = true;
         for (IndexInfo created : indices) {
             IndexInfo index = state.index(created.name())

@@ -172,13 +172,17 @@ final class ShardCopy {
             }
             for (; next < file.pieces().size(); next++) {
                 int length = makeRoomFor(file.bytes(), next);
-                if (path.toFile().getUsableSpace() < LEAST_FREE_BYTES) {
-                    throw new IOException("the disk has less than " + (LEAST_FREE_BYTES >> 20) + " MB free");
-                }
+                requireRoomFor(path);
                 archive.get(file.pieces().get(next), buffer, length);
                 append(out, length);
                 onProgress.run();
             }
+        }
+    }
+
+    static void requireRoomFor(Path file) throws IOException {
+        if (file.toFile().getUsableSpace() < LEAST_FREE_BYTES) {
+            throw new IOException("the disk has less than " + (LEAST_FREE_BYTES >> 20) + " MB free");
         }
     }
 

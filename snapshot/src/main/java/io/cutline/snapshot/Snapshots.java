@@ -1,5 +1,6 @@
 package io.cutline.snapshot;
 
+import io.cutline.snapshot.adopt.KeptReplicas;
 import io.cutline.cluster.ClusterNode;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
@@ -54,12 +55,18 @@ public final class Snapshots {
         parts = new Parts(node, cuts, new BlobStores(root));
         repositories = new Repositories(parts);
         new Sender(parts).serve();
-        node.snapshots().restoreThrough(new Fetcher(parts));
+        KeptReplicas kept = new KeptReplicas(node);
+        kept.serve();
+        node.snapshots().restoreThrough(new Fetcher(parts, kept));
         parts.transport()
                 .serve(
                         PROGRESS,
                         (_, id) -> CompletableFuture.completedFuture(new Progress(
                                 Optional.ofNullable(makings.get(id)).map(Making::tally))));
+    }
+
+    public Adoptions adoptions() {
+        return new Adoptions(parts);
     }
 
     public Repositories repositories() {

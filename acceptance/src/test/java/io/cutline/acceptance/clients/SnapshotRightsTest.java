@@ -19,6 +19,7 @@ class SnapshotRightsTest {
                 "PUT /_snapshot/r",
                 "DELETE /_snapshot/r",
                 "POST /_snapshot/r/_verify",
+                "POST /_adopt/sales-00000000-0000-0000-0000-000000000000?as=sales",
                 "POST /_snapshot/r/_cleanup",
                 "PUT /_snapshot/r/s",
                 "DELETE /_snapshot/r/s",
@@ -32,5 +33,7 @@ class SnapshotRightsTest {
             assertThat(cluster.send(owner, request, "").status()).as(request).isEqualTo(403);
             assertThat(cluster.send(monitor, request, "").body()).contains("repository_missing_exception");
         }
+        assertThat(cluster.send(owner, "GET /_adopt", "").status()).isEqualTo(403);
+        assertThat(cluster.send(monitor, "GET /_adopt", "").status()).isEqualTo(200);
     }
 }

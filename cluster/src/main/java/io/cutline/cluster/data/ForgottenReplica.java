@@ -1,5 +1,14 @@
 package io.cutline.cluster.data;
 
+import io.cutline.cluster.disk.ReplicaFolder;
+import io.cutline.shard.store.Rewind;
+import io.cutline.raft.CommitMark;
+import io.cutline.raft.ClosedLog;
+import com.google.common.primitives.Longs;
+import java.util.stream.IntStream;
+import java.util.function.Predicate;
+import java.util.TreeMap;
+import java.util.Map;
 import io.cutline.cluster.disk.KeptDefinition;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Mapping;
@@ -29,7 +38,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IOUtils;
 
-/** Reads a replica that no group has any more, without a node or its metadata. */
+/** Reads a replica that no group has any more. It needs no metadata. */
 public final class ForgottenReplica {
     private static final Pattern NAME = Pattern.compile("([-\\p{XDigit}]{36})-[0-9]+");
 
@@ -79,23 +88,82 @@ public final class ForgottenReplica {
     }
 
     private static void read(ShardStore store, Shard shard, Sink sink) {
+        scanIds(store, ANY_INDEX, shard, id -> {
+            try {
+                sink.accept(id, ((Lookup.Found) shard.get(id)).source());
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+            return true;
+        });
+    }
+
+    /** @param goesOn is given each id, until it says no */
+    private static void scanIds(ShardStore store, UUID index, Shard shard, Predicate<String> goesOn) {
         try (ShardReader reader = ((Shard.Opened.Ready) shard.openReader(shard.maxSeqNo())).reader()) {
-            store.scanner(ANY_INDEX, IDS).scan(reader, -1, (rows, _) -> {
-                for (int row = 0; row < rows.rows(); row++) {
-                    String id = (String) rows.column(0).get(row);
-                    try {
-                        sink.accept(id, ((Lookup.Found) shard.get(id)).source());
-                    } catch (IOException e) {
-                        throw new UncheckedIOException(e);
-                    }
-                }
-                return true;
+            store.scanner(index, IDS)
+                    .scan(reader, -1, (rows, _) -> IntStream.range(0, rows.rows())
+                            .allMatch(row -> goesOn.test((String) rows.column(0).get(row))));
+        }
+    }
+
+    /** A replica of the metadata is not, nor one that never opened. */
+    public static boolean isOfAnIndex(Path folder) {
+        return Files.isDirectory(GroupMachine.shardsIn(folder));
+    }
+
+    /**
+     * Fills an empty folder, durably, with shards that another index can begin with, where {@link Seed#shardIn} says. They have all the
+     * replica's log in them, and share its files, which stay as they are.
+     *
+     * @param wasGivenUp whether its group went on without it. Its mark of what was committed may then be out of date
+     */
+    public static PreparedReplica prepare(Path folder, boolean wasGivenUp, Path into, DataService data, ShardStore store)
+            throws IOException {
+        GroupInfo group = groupIn(folder);
+        Optional<IndexInfo> definition = KeptDefinition.in(folder);
+        // The store must not take these shards for those of an index that it serves.
+        UUID scratch = UUID.randomUUID();
+        Mapping defined = definition.map(IndexInfo::mapping).orElse(Mapping.EMPTY);
+        var index = new IndexInfo(folder.toString(), scratch, 0, true, IndexSettings.DEFAULT, defined, List.of(group));
+        List<String> flaws = data.salvage(index, group).copy(folder, into, "none");
+        GroupFiles.Checkpoint reached = Salvage.soundCheckpointIn(into).orElseThrow();
+        Map<String, Integer> ids = new TreeMap<>();
+        for (int number = group.firstShard(); group.holds(number); number++) {
+            Path shard = Seed.shardIn(into, number);
+            if (definition.isEmpty() && ids.size() < PreparedReplica.ENOUGH_IDS) {
+                addIds(store, shard, new ShardStore.Settings(scratch, group.firstShard(), number, 1), ids);
+            }
+            Rewind.to(reached.seqNos()[number - group.firstShard()], shard);
+        }
+        Path log = ReplicaFolder.logOfShardsIn(folder);
+        long committed = CommitMark.of(log);
+        Holdings logged = Holdings.in(folder, group.id(), Long.MAX_VALUE);
+        return new PreparedReplica(
+                group.id(),
+                group.firstShard(),
+                Longs.asList(reached.seqNos()),
+                definition,
+                reached.mapping(),
+                new ClosedLog(log, group.id()).voters(),
+                logged,
+                wasGivenUp || committed == CommitMark.NONE ? logged : Holdings.in(folder, group.id(), committed),
+                flaws,
+                ids);
+    }
+
+    private static void addIds(ShardStore store, Path folder, ShardStore.Settings settings, Map<String, Integer> ids)
+            throws IOException {
+        try (Shard shard = store.open(folder, settings, _ -> {})) {
+            scanIds(store, settings.index(), shard, id -> {
+                ids.put(id, settings.shard());
+                return ids.size() < PreparedReplica.ENOUGH_IDS;
             });
         }
     }
 
     /** Only its id and its shards are of use. */
-    public static GroupInfo groupIn(Path folder) throws IOException {
+    private static GroupInfo groupIn(Path folder) throws IOException {
         Optional<IndexInfo> definition = KeptDefinition.in(folder);
         if (definition.isPresent()) {
             return definition.get().groups().getFirst();

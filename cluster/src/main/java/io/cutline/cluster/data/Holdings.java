@@ -1,5 +1,6 @@
 package io.cutline.cluster.data;
 
+import io.cutline.core.wire.Since;
 import io.cutline.cluster.disk.ReplicaFolder;
 import io.cutline.core.wire.Codec;
 import io.cutline.raft.ClosedLog;
@@ -21,6 +22,7 @@ import java.util.concurrent.atomic.AtomicReference;
  * @param lastIndex that of the last entry with writes, or -1
  * @param readThrough the index at which the files end, or have their first flaw
  */
+@Since(9)
 public record Holdings(LogLineage lineage, long lastIndex, long readThrough) {
     /** By the checkpoint, if that is sound, and the log's entries up to an index. Changes nothing. */
     public static Holdings in(Path folder, UUID group, long throughIndex) throws IOException {

@@ -1,5 +1,9 @@
 package io.cutline.cluster.disk;
 
+import io.cutline.metadata.ClusterState;
+import java.util.function.Supplier;
+import java.util.ArrayList;
+import java.util.List;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import io.cutline.core.disk.Durable;
@@ -24,7 +28,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The replicas of deleted indices. No node can tell a deletion that a proxy has held back from one that is meant, so they are kept for a
- * day of this process's time, or until their room is needed. Thread-safe. See journal/bugs/122-abandoned-delete.md.
+ * day of this process's time, or until their room is needed, and in any case while they are being adopted. Thread-safe. See journal/bugs/122-abandoned-delete.md.
  */
 public final class DeletedReplicas {
     private static final Logger LOG = LoggerFactory.getLogger(DeletedReplicas.class);
@@ -38,6 +42,8 @@ public final class DeletedReplicas {
     private final Path trash;
     private final BooleanSupplier isRoomNeeded;
     private final LongSupplier clock;
+    private final AdoptionFolders adoptions;
+    private volatile Supplier<Optional<ClusterState>> currentState = Optional::empty;
 
     /** By the index's folder, oldest first. */
     private final SequencedMap<Path, Long> keptNanos = new LinkedHashMap<>();
@@ -47,6 +53,7 @@ public final class DeletedReplicas {
         this.trash = trash;
         this.isRoomNeeded = isRoomNeeded;
         this.clock = clock;
+        this.adoptions = new AdoptionFolders(root.resolveSibling("adopting"), clock);
         Stream.ofNullable(root.toFile().listFiles())
                 .flatMap(Stream::of)
                 // An earlier build may have left somebody else a folder of this name.
@@ -55,7 +62,7 @@ public final class DeletedReplicas {
                 .forEach(index -> keptNanos.put(index.toPath(), clock.getAsLong()));
     }
 
-    Path path() {
+    public Path path() {
         return root;
     }
 
@@ -71,9 +78,39 @@ public final class DeletedReplicas {
         LOG.info("A replica of a deleted index is kept for up to a day in {}", replica.moveInto(folder));
     }
 
+    /** Keeps an earlier index until its adoption by this one has ended, and gives a folder that lasts as long. Call it often until that exists. */
+    public synchronized Path holdForAdoption(UUID source, UUID index) throws IOException {
+        adoptions.begin(new AdoptionFolders.Hold(source, index));
+        return adoptionFolder(source, index);
+    }
+
+    /** It need not exist. */
+    public Path adoptionFolder(UUID source, UUID index) {
+        return adoptions.pathOf(new AdoptionFolders.Hold(source, index));
+    }
+
+    /** @param state gives one only while the node is in touch with the metadata. Until this is called no adoption ends */
+    public void endAdoptionsBy(Supplier<Optional<ClusterState>> state) {
+        currentState = state;
+    }
+
+    /** The earlier index gets a new day, in case its adoption has failed. Gives what is to be deleted. */
+    private synchronized List<Path> endAdoptions() throws IOException {
+        List<Path> doomed = new ArrayList<>();
+        for (AdoptionFolders.Hold hold : currentState.get().map(adoptions::endedIn).orElse(List.of())) {
+            doomed.add(trash.resolve(UUID.randomUUID().toString()));
+            adoptions.end(hold, doomed.getLast());
+            List.copyOf(keptNanos.keySet()).stream()
+                    .filter(folder -> AdoptionFolders.isOf(hold, folder))
+                    .forEach(folder -> keptNanos.putLast(folder, clock.getAsLong()));
+        }
+        return doomed;
+    }
+
     /** Deletes those that are due. It may take as long as the disk does. */
     public void purge() {
         try {
+            IOUtils.rm(endAdoptions().toArray(Path[]::new));
             for (Optional<Path> due = nextDue(); due.isPresent(); due = nextDue()) {
                 IOUtils.rm(due.get());
             }
@@ -84,7 +121,10 @@ public final class DeletedReplicas {
 
     /** Renames first, so that a crash leaves no half of an index. */
     private synchronized Optional<Path> nextDue() throws IOException {
-        Map.Entry<Path, Long> oldest = keptNanos.firstEntry();
+        Map.Entry<Path, Long> oldest = keptNanos.entrySet().stream()
+                .filter(kept -> !adoptions.holds(kept.getKey()))
+                .findFirst()
+                .orElse(null);
         if (oldest == null
                 || (clock.getAsLong() - oldest.getValue() < KEEP_FOR.toNanos() && !isRoomNeeded.getAsBoolean())) {
             return Optional.empty();
@@ -93,7 +133,7 @@ public final class DeletedReplicas {
         if (Files.exists(oldest.getKey())) {
             Files.move(oldest.getKey(), doomed, StandardCopyOption.ATOMIC_MOVE);
         }
-        keptNanos.pollFirstEntry();
+        keptNanos.remove(oldest.getKey());
         return Optional.of(doomed);
     }
 }

@@ -2,6 +2,12 @@ package io.cutline.cluster.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutline.core.data.Mapping;
+import io.cutline.metadata.IndexSettings;
+import io.cutline.metadata.IndexInfo;
+import io.cutline.metadata.ClusterState;
+import java.util.Optional;
+import java.util.List;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -44,6 +50,35 @@ class DeletedReplicasTest {
 
         assertThat(first).doesNotExist();
         assertThat(second).isNotEmptyDirectory();
+    }
+
+    @Test
+    void oneThatIsBeingAdoptedOutlastsItsDayAFullDiskAndARestart() throws IOException {
+        DeletedReplicas deleted = start();
+        Path adopted = keep(deleted, "a");
+        Path other = keep(deleted, "b");
+        var index = new IndexInfo("new", UUID.randomUUID(), 0, false, IndexSettings.DEFAULT, Mapping.EMPTY, List.of());
+        UUID source = UUID.fromString(adopted.getFileName().toString().substring("a-".length()));
+        Path prepared = deleted.holdForAdoption(source, index.uuid());
+
+        DeletedReplicas restarted = start();
+        isRoomNeeded = () -> true;
+        nanos += 2 * DeletedReplicas.KEEP_FOR.toNanos();
+        restarted.purge();
+        restarted.endAdoptionsBy(() -> Optional.of(ClusterState.EMPTY.withIndex(index)));
+        restarted.purge();
+        assertThat(other).doesNotExist();
+        assertThat(adopted).isNotEmptyDirectory();
+        assertThat(prepared).exists();
+
+        isRoomNeeded = () -> false;
+        restarted.endAdoptionsBy(() -> Optional.of(ClusterState.EMPTY));
+        restarted.purge();
+        assertThat(prepared).doesNotExist();
+        assertThat(adopted).as("it has a new day").isNotEmptyDirectory();
+        nanos += DeletedReplicas.KEEP_FOR.toNanos();
+        restarted.purge();
+        assertThat(adopted).doesNotExist();
     }
 
     private DeletedReplicas start() {

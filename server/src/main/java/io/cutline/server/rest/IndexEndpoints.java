@@ -1,5 +1,6 @@
 package io.cutline.server.rest;
 
+import io.cutline.metadata.Deletion;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutline.cluster.meta.Command;
 import io.cutline.cluster.meta.IndexRules;
@@ -51,7 +52,7 @@ public final class IndexEndpoints {
         Router admins = router.needing(Right.ADMIN);
         admins.add("PUT", "/{index}", this::create, "dry_run", "ignore_templates");
         readers.add("GET", "/{index}", request -> describe(request, "aliases", "mappings", "settings"));
-        admins.add("DELETE", "/{index}", this::delete, "ignore_unavailable", RestoreKey.NAME);
+        admins.add("DELETE", "/{index}", this::delete, "uuid", "ignore_unavailable", RestoreKey.NAME);
         readers.add("GET", "/{index}/_mapping", request -> describe(request, "mappings"));
         admins.add("PUT POST", "/{index}/_mapping", this::putMapping, RestoreKey.NAME);
         readers.add("GET", "/{index}/_settings", request -> describe(request, "settings"));
@@ -120,8 +121,11 @@ public final class IndexEndpoints {
         if (RestoreKey.isIn(request)) {
             RestoreKey.requireFits(request, named(request, Right.ADMIN));
         }
+        Optional<UUID> named = request.uuid("uuid");
         try {
-            Optional<UUID> known = knownIndices.meantBy(name, request.client().requestReadNanos());
+            Optional<UUID> known = named.isPresent()
+                    ? catalog.syncWhileLeased().thenApply(state -> requireNamed(state, name, named)).join()
+                    : knownIndices.meantBy(name, request.client().requestReadNanos());
             namedCuts.findThoseOf(name).join();
 
             admin.deleteIndex(name, known).join();
@@ -143,6 +147,17 @@ public final class IndexEndpoints {
             }
         }
         return Reply.acknowledged();
+    }
+
+    /** A uuid is never used again, so a request that names one is harmless however late it comes. */
+    private static Optional<UUID> requireNamed(ClusterState state, String name, Optional<UUID> meant) {
+        Optional<UUID> now = state.index(name)
+                .map(IndexInfo::uuid)
+                .or(() -> Optional.ofNullable(state.deletions().get(name)).map(Deletion::index));
+        if (!now.equals(meant)) {
+            throw ErrorCode.INDEX_NOT_FOUND.error("no index [", name, "] has the uuid ", meant.orElseThrow());
+        }
+        return meant;
     }
 
     /** The indices of an alias are changed in turn, once the change is seen to fit them all. */

@@ -40,6 +40,7 @@ public final class SnapshotEndpoints {
     }
 
     public void addTo(Router router) {
+        new AdoptEndpoints(snapshots.adoptions()).addTo(router);
         router.add("GET", "/_snapshot", this::listRepositories);
         router.add("GET", REPOSITORY, this::listRepositories);
         router.add("PUT POST", REPOSITORY, checked(this::putRepository), "verify");

@@ -10,8 +10,11 @@ public sealed class Damaged extends IOException {
 
     /** A folder that is not mounted looks so too. */
     public static final class Missing extends Damaged {
+        final String key;
+
         public Missing(String key) {
             super(key + " is missing");
+            this.key = key;
         }
     }
 }

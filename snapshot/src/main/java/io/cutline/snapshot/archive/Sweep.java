@@ -72,7 +72,7 @@ record Sweep(
         // After the snapshots, since a note is written before its snapshot goes.
         ImmutableListMultimap<UUID, DeletionNote> notes = Multimaps.index(archive.deletionNotes(), DeletionNote::id);
         archive.each(Sets.difference(ownersOf(blobs), Sets.union(listed, deleted)), gone -> {
-            spareIfKept(gone, notes.get(gone), blobs.contains(endedKeyOf(gone)), garbage.keySet());
+            spareIfKept(gone, notes.get(gone), blobs, garbage.keySet());
             return gone;
         });
         Set<UUID> losing = Sets.difference(ownersOf(garbage.keySet()), listed);
@@ -110,7 +110,7 @@ record Sweep(
     }
 
     /** For a snapshot that has files, and is not listed. */
-    private void spareIfKept(UUID gone, List<DeletionNote> notes, boolean hasOutcome, Set<String> garbage)
+    private void spareIfKept(UUID gone, List<DeletionNote> notes, Set<String> blobs, Set<String> garbage)
             throws IOException {
         List<DeletionNote> ofClients =
                 notes.stream().filter(note -> note.name().isPresent()).toList();
@@ -121,11 +121,11 @@ record Sweep(
         }
         if (ofClients.isEmpty()) {
             if (notes.stream().noneMatch(note -> note.isDue(nowMillis))) {
-                spareWhatCanBeRead(gone, garbage);
+                spareWhatCanBeRead(gone, blobs, garbage);
             }
-        } else if (hasOutcome && (ofClients.stream().noneMatch(this::isOver) || hasHead(ofClients.getFirst()))) {
+        } else if (ofClients.stream().noneMatch(this::isOver) || hasHead(ofClients.getFirst())) {
             try {
-                spareWhatCanBeRead(gone, garbage);
+                spareWhatCanBeRead(gone, blobs, garbage);
             } catch (TooNew _) {
                 spareFolderOf(gone, garbage);
             }
@@ -137,11 +137,14 @@ record Sweep(
         return store.read(note.snapshot().orElseThrow().key(), _ -> true).isPresent();
     }
 
-    private void spareWhatCanBeRead(UUID gone, Set<String> garbage) throws IOException {
-        Optional<Ended> ended = Archive.unlessDamaged(() -> archive.ended(gone)).flatMap(read -> read);
-        if (ended.isEmpty()
-                || Archive.unlessDamaged(() -> spare(gone, ended.get(), garbage))
-                        .isEmpty()) {
+    /** One that has no end or is damaged keeps only its own files, since deleting it must let the sweep go on. */
+    private void spareWhatCanBeRead(UUID gone, Set<String> blobs, Set<String> garbage) throws IOException {
+        try {
+            spare(gone, archive.ended(gone).orElseThrow(() -> new Damaged.Missing(endedKeyOf(gone))), garbage);
+        } catch (Damaged e) {
+            if (e instanceof Damaged.Missing missing && blobs.contains(missing.key)) {
+                throw new Damaged("no file is freed, since " + missing.key + " is listed, and not found. Try again");
+            }
             spareFolderOf(gone, garbage);
         }
     }
@@ -180,18 +183,17 @@ record Sweep(
             }
         }
         if (ended.isPresent()) {
-            var _ = spare(snapshot.id(), ended.get(), garbage);
+            spare(snapshot.id(), ended.get(), garbage);
         }
         return Optional.empty();
     }
 
-    private Ended spare(UUID snapshot, Ended ended, Set<String> garbage) throws IOException {
+    private void spare(UUID snapshot, Ended ended, Set<String> garbage) throws IOException {
         garbage.remove(endedKeyOf(snapshot));
         ended.definitions().map(Piece::key).ifPresent(garbage::remove);
         for (Piece own : ended.manifests().values()) {
             spare(own, garbage);
         }
-        return ended;
     }
 
     private void spare(Piece manifest, Set<String> garbage) throws IOException {

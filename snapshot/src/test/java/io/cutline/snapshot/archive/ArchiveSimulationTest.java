@@ -1,8 +1,9 @@
 package io.cutline.snapshot.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
@@ -85,7 +86,7 @@ class ArchiveSimulationTest {
                     delete();
                 }
             } catch (IOException | CutlineException e) {
-                assertThat(e).hasMessageFindingMatch("power|same name|too fast|has no end");
+                assertThat(e).hasMessageFindingMatch("power|same name|too fast|has no end|listed, and not found");
             }
         }
 
@@ -235,13 +236,19 @@ class ArchiveSimulationTest {
     }
 
     /** Of any blob: the store says throughout a sweep that it is missing, to reads or to lists. */
-    @Test
-    void noFalseWordThatABlobIsMissingHarmsASnapshot() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void noFalseWordThatABlobIsMissingHarmsASnapshot(boolean isDeleted) throws IOException {
         random = new SplittableRandom(1);
         make(observer, "a");
         make(observer, "b");
         SnapshotName a = observer.list().getFirst();
         observer.purge(a);
+        SnapshotName b = observer.list().getFirst();
+        Set<String> needed = Sets.difference(neededKeys(), Set.of(b.key()));
+        if (isDeleted) {
+            observer.delete(b);
+        }
         for (int sweeps = 0; sweeps < 2; sweeps++) {
             NavigableMap<String, byte[]> before = new TreeMap<>(blobs);
             for (String hidden : before.keySet()) {
@@ -251,9 +258,7 @@ class ArchiveSimulationTest {
                     } catch (Damaged e) {
                         assertThat(e).hasMessageContaining("no file is freed");
                     }
-                    assertThatCode(() -> assertThat(neededKeys()).hasSize(5))
-                            .as("%s hidden from %s", hidden, from)
-                            .doesNotThrowAnyException();
+                    assertThat(blobs.keySet()).as("%s hidden from %s", hidden, from).containsAll(needed);
                     blobs.clear();
                     blobs.putAll(before);
                 }

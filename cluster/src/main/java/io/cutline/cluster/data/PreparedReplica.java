@@ -1,0 +1,52 @@
+package io.cutline.cluster.data;
+
+import java.util.Map;
+import io.cutline.core.data.Mapping;
+import io.cutline.core.wire.Since;
+import io.cutline.metadata.IndexInfo;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+
+/**
+ * What a replica that was set aside turned out to hold, when its shards were made ready for another index.
+ *
+ * @param seqNos the last of each shard
+ * @param mapping the last that its log had
+ * @param voters the sets of nodes of which a write needed a majority. Empty if that cannot be read
+ * @param logged all its writes
+ * @param acknowledged those that a client may have been told of
+ * @param flaws as {@link Salvage#copy} gives them
+ * @param someIds of its documents, with their shards, if it has no definition. They tell how many shards the index had
+ */
+@Since(9)
+public record PreparedReplica(
+        UUID group,
+        int firstShard,
+        List<Long> seqNos,
+        Optional<IndexInfo> definition,
+        Mapping mapping,
+        List<List<String>> voters,
+        Holdings logged,
+        Holdings acknowledged,
+        List<String> flaws,
+        Map<String, Integer> someIds) {
+    /** So many ids fit a larger number of shards than the index had once in 2^64 times. */
+    public static final int ENOUGH_IDS = 64;
+
+    /** The number after its last shard's. */
+    public int endShard() {
+        return firstShard + seqNos.size();
+    }
+
+    public boolean isSound() {
+        return flaws.isEmpty();
+    }
+
+    /** Whether it is proved to have each write that the other may have acknowledged. */
+    public boolean contains(PreparedReplica other) {
+        return group.equals(other.group)
+                ? other.acknowledged.areIn(logged.lineage(), logged.readThrough())
+                : other.seqNos.stream().allMatch(seqNo -> seqNo < 0);
+    }
+}

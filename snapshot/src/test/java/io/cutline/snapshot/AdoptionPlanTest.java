@@ -1,0 +1,110 @@
+package io.cutline.snapshot;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cutline.cluster.data.Holdings;
+import io.cutline.cluster.data.LogLineage;
+import io.cutline.cluster.data.PreparedReplica;
+import io.cutline.core.data.Mapping;
+import io.cutline.metadata.Adoption;
+import io.cutline.metadata.IndexInfo;
+import io.cutline.snapshot.adopt.AdoptionPlan;
+import io.cutline.snapshot.adopt.AdoptionSurvey.Copy;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Each replica is of shard 0, has no definition, and had the voters a, b and c. */
+class AdoptionPlanTest {
+    private static final UUID GROUP = new UUID(1, 1);
+    private static final OptionalInt ONE_SHARD = OptionalInt.of(1);
+
+    /** @param ends the last index of term 1, of term 2, and so on */
+    private static Holdings through(long... ends) {
+        List<LogLineage.Mark> marks = IntStream.range(0, ends.length)
+                .mapToObj(i -> new LogLineage.Mark(i + 1, 1, ends[i]))
+                .toList();
+        long last = marks.getLast().index();
+        return new Holdings(new LogLineage(0, marks), last, last);
+    }
+
+    private static Copy copy(String where, Holdings logged, Holdings acknowledged, List<String> flaws, Map<String, Integer> ids) {
+        return new Copy(
+                new Adoption.Source(where.substring(0, 1), where.substring(2)),
+                new PreparedReplica(
+                        GROUP,
+                        0,
+                        List.of(logged.lastIndex()),
+                        Optional.empty(),
+                        Mapping.EMPTY,
+                        List.of(List.of("a", "b", "c")),
+                        logged,
+                        acknowledged,
+                        flaws,
+                        ids));
+    }
+
+    private static Copy sound(String where, long... ends) {
+        return copy(where, through(ends), through(ends), List.of(), Map.of());
+    }
+
+    private static Adoption adopt(Copy... copies) {
+        return AdoptionPlan.of(List.of(copies), ONE_SHARD).adoption();
+    }
+
+    private static List<String> sourcesOf(Adoption adoption) {
+        return adoption.parts().getFirst().sources().stream().map(Object::toString).toList();
+    }
+
+    @Test
+    void aLaterTermBeatsALongerLogWhoseTailWasNeverCommitted() {
+        Copy deposed = copy("a:deleted", through(20), through(10), List.of(), Map.of());
+        Adoption adoption = adopt(deposed, sound("b:deleted", 10, 12), sound("c:deleted", 10, 12));
+        assertThat(sourcesOf(adoption)).containsExactly("b:deleted", "c:deleted");
+        assertThat(adoption.doubts()).isEmpty();
+    }
+
+    @Test
+    void twoOfThreeSoundVotersProveThatNothingIsMissingAndOneDoesNot() {
+        Adoption adoption = adopt(sound("a:deleted", 5), sound("b:deleted", 9));
+        assertThat(sourcesOf(adoption)).containsExactly("b:deleted");
+        assertThat(adoption.doubts()).isEmpty();
+
+        Copy damaged = copy("b:deleted", through(5), through(5), List.of("damaged"), Map.of());
+        for (Copy other : List.of(damaged, sound("b:forgotten", 3), sound("d:deleted", 5))) {
+            assertThat(adopt(sound("a:deleted", 5), other).doubts()).singleElement().asString().contains("[b, c]");
+        }
+    }
+
+    @Test
+    void aReplicaThatWasGivenUpWithWritesOfItsOwnIsNamed() {
+        Adoption adoption = adopt(sound("a:forgotten", 20), sound("b:deleted", 10, 12), sound("c:deleted", 10, 12));
+        assertThat(adoption.doubts()).containsExactly("shard 0: a:forgotten has writes that b:deleted lacks");
+    }
+
+    @Test
+    void theIdsShowAMissingLastGroup() {
+        AdoptionPlan plan = AdoptionPlan.of(ofShardZeroAmongFour(PreparedReplica.ENOUGH_IDS), OptionalInt.empty());
+        assertThat(plan.settings().shards()).isEqualTo(4);
+        assertThat(plan.adoption().doubts()).containsExactly("shards 1 to 3: no replica was found");
+        assertThatThrownBy(() -> AdoptionPlan.of(ofShardZeroAmongFour(PreparedReplica.ENOUGH_IDS), ONE_SHARD))
+                .hasMessageContaining("allow [4]");
+        assertThatThrownBy(() -> AdoptionPlan.of(ofShardZeroAmongFour(2), OptionalInt.empty()))
+                .hasMessageContaining("[shards] must say");
+    }
+
+    private static List<Copy> ofShardZeroAmongFour(int documents) {
+        Map<String, Integer> ids = IntStream.iterate(0, n -> n + 1)
+                .mapToObj(Integer::toString)
+                .filter(id -> IndexInfo.shardOf(id, 4) == 0)
+                .limit(documents)
+                .collect(Collectors.toMap(id -> id, _ -> 0));
+        return List.of(copy("a:deleted", through(5), through(5), List.of(), ids), sound("b:deleted", 5));
+    }
+}
