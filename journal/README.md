@@ -135,6 +135,7 @@ Every entry is listed below by subject, with the earlier or more basic ones firs
 - [Files that rot while a node runs](rotting-files.md)
 - [Known losses, and keeping what is sound](known-losses.md)
 - [What deletes data](what-deletes-data.md)
+- [Taking back a deleted or forgotten index](adopt.md)
 
 ## Formats and upgrades
 

@@ -2,7 +2,7 @@
 
 **Found by** the developers, by reading.
 
-**How it showed.** A voter that was cut off for 7 s took the command, and began a second history (`repro/open/override_beside_a_living_majority.py brief`). So did one that reached the leader through a fourth node (`partial`).
+**How it showed.** A voter that was cut off for 7 s took the command, and began a second history (`repro/fixed/override_beside_a_living_majority.py brief`). So did one that reached the leader through a fourth node (`partial`).
 
 **Cause.** Two seconds of silence on its own direct links counted as death.
 
@@ -16,3 +16,5 @@ At first each node had 1 s to answer, and a model's independent test split a clu
 **What no fix can close.** Behind a whole and lasting partition, the node sees exactly what it would if the majority were dead, where the command must work. And the majority sees one dead node, beside which it must serve (promise 6).
 So both go on (`lasting`). Documents are safe so far, since each group has its majority on one side at most. Giving a side up takes `rejoin`, which moves its replicas to `forgotten/`, where `cutline salvage` reads them.
 That was staged on real nodes. The side that was kept took over none of the other's new indices, not even one with the name of its own.
+
+It is now part of the fault model, and [`adopt`](../adopt.md) takes that side's writes back, which `lasting` checks.

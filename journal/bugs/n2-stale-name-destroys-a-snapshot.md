@@ -21,6 +21,9 @@ Notes only add to what is spared. The old argument for safety, which needs no cl
 Agreement on a snapshot's outcome (`Flags`) rests on missing names too, and cannot wait a day. So a node changes nothing on an NFS mount that caches them, by the table of mounts.
 For other file systems, verification has each node look for the probe before it exists and after. A node may still restore from such a mount, since that may be an emergency.
 
+**A wrong guess (369).** At first a deleted snapshot with no `ended` in the list of files got no day, so that a failed one was freed at once. A model's independent test hid that file, and the day was gone:
+the same bug, one step on. Every deleted snapshot now has its day, and a blob that is listed and not found stops the sweep.
+
 **Options.**
 - *Undeleting* a snapshot would break the rule that a piece which nobody needs is never needed again. A restore from the note has no such race: at worst it fails.
 - *A repository setting* for the day would be refused by 09c368c4 nodes during an upgrade. `?purge` needs no wire level, and also serves a repository that has no room for a note.

@@ -1,8 +1,8 @@
 package io.cutline.metadata;
 
+import io.cutline.core.ErrorCode;
 import io.cutline.core.wire.Added;
 import io.cutline.core.wire.Since;
-import io.cutline.core.ErrorCode;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Predicate;
@@ -15,7 +15,12 @@ import java.util.function.Predicate;
  * @param adoption if present, the snapshot and its id are an earlier index's, and there is no repository or manifest
  */
 public record Restoring(
-        String repository, String snapshot, UUID snapshotId, String manifest, Optional<String> failure, @Since(9) @Added(tag = 0) Optional<Adoption> adoption) {
+        String repository,
+        String snapshot,
+        UUID snapshotId,
+        String manifest,
+        Optional<String> failure,
+        @Since(9) @Added(tag = 0) Optional<Adoption> adoption) {
     public Restoring(String repository, String snapshot, UUID snapshotId, String manifest, Optional<String> failure) {
         this(repository, snapshot, snapshotId, manifest, failure, Optional.empty());
     }
@@ -39,7 +44,8 @@ public record Restoring(
 
     /** The first reason stands. */
     public Restoring failed(String reason) {
-        return new Restoring(repository, snapshot, snapshotId, manifest, failure.or(() -> Optional.of(reason)), adoption);
+        return new Restoring(
+                repository, snapshot, snapshotId, manifest, failure.or(() -> Optional.of(reason)), adoption);
     }
 
     String describe(IndexInfo index) {

@@ -67,7 +67,11 @@ public final class Adoptions {
         }
         AdoptionPlan plan = AdoptionPlan.of(survey.copies(), request.shards());
         requireWhole(request, plan.adoption().doubts(), survey.troubles());
-        LOG.info("Adopting {} as index [{}]. Its doubts are {}", request.source(), request.name(), plan.adoption().doubts());
+        LOG.info(
+                "Adopting {} as index [{}]. Its doubts are {}",
+                request.source(),
+                request.name(),
+                plan.adoption().doubts());
         IndexInfo unplaced = new IndexInfo(request.name(), uuid, 0, false, plan.settings(), plan.mapping(), List.of())
                 .restoredFrom(Restoring.byAdoption(request.source(), source, plan.adoption()));
         parts.node().admin().submitPlanned(now -> create(unplaced, now)).join();

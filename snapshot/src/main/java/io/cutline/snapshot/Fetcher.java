@@ -1,13 +1,13 @@
 package io.cutline.snapshot;
 
-import io.cutline.snapshot.adopt.KeptReplicas;
-import io.cutline.snapshot.adopt.AdoptedShards;
 import io.cutline.cluster.data.Seed;
 import io.cutline.cluster.meta.Command;
 import io.cutline.metadata.GroupInfo;
 import io.cutline.metadata.IndexInfo;
 import io.cutline.metadata.Repository;
 import io.cutline.metadata.Restoring;
+import io.cutline.snapshot.adopt.AdoptedShards;
+import io.cutline.snapshot.adopt.KeptReplicas;
 import io.cutline.snapshot.archive.Manifest;
 import io.cutline.snapshot.archive.Piece;
 import io.cutline.snapshot.archive.SideBySide;
@@ -107,7 +107,10 @@ final class Fetcher implements Seed.Source {
                 .shards();
         SideBySide.map(
                 missing, Streams.AT_ONCE, number -> restore(index, shards.get(number), folders.apply(number), wanted));
-        return numbers.stream().map(shards::get).mapToLong(Manifest.Shard::seqNo).toArray();
+        return numbers.stream()
+                .map(shards::get)
+                .mapToLong(Manifest.Shard::seqNo)
+                .toArray();
     }
 
     private Path restore(IndexInfo index, Manifest.Shard shard, Path folder, BooleanSupplier wanted)

@@ -1,6 +1,5 @@
 package io.cutline.snapshot;
 
-import io.cutline.snapshot.adopt.KeptReplicas;
 import io.cutline.cluster.ClusterNode;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
@@ -10,6 +9,7 @@ import io.cutline.cut.CutService;
 import io.cutline.metadata.ClientPresence;
 import io.cutline.metadata.Repository;
 import io.cutline.metadata.Restoring;
+import io.cutline.snapshot.adopt.KeptReplicas;
 import io.cutline.snapshot.archive.Archive;
 import io.cutline.snapshot.archive.Begun;
 import io.cutline.snapshot.archive.Damaged;

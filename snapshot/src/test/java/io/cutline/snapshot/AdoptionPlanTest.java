@@ -34,7 +34,8 @@ class AdoptionPlanTest {
         return new Holdings(new LogLineage(0, marks), last, last);
     }
 
-    private static Copy copy(String where, Holdings logged, Holdings acknowledged, List<String> flaws, Map<String, Integer> ids) {
+    private static Copy copy(
+            String where, Holdings logged, Holdings acknowledged, List<String> flaws, Map<String, Integer> ids) {
         return new Copy(
                 new Adoption.Source(where.substring(0, 1), where.substring(2)),
                 new PreparedReplica(
@@ -59,7 +60,9 @@ class AdoptionPlanTest {
     }
 
     private static List<String> sourcesOf(Adoption adoption) {
-        return adoption.parts().getFirst().sources().stream().map(Object::toString).toList();
+        return adoption.parts().getFirst().sources().stream()
+                .map(Object::toString)
+                .toList();
     }
 
     @Test
@@ -78,7 +81,10 @@ class AdoptionPlanTest {
 
         Copy damaged = copy("b:deleted", through(5), through(5), List.of("damaged"), Map.of());
         for (Copy other : List.of(damaged, sound("b:forgotten", 3), sound("d:deleted", 5))) {
-            assertThat(adopt(sound("a:deleted", 5), other).doubts()).singleElement().asString().contains("[b, c]");
+            assertThat(adopt(sound("a:deleted", 5), other).doubts())
+                    .singleElement()
+                    .asString()
+                    .contains("[b, c]");
         }
     }
 

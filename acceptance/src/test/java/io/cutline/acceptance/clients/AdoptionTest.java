@@ -41,7 +41,8 @@ class AdoptionTest {
     @Test
     void anIndexComesBackAsItWas() {
         fill("orders", "'number_of_shards': 4, 'number_of_groups': 2, 'max_terms_count': 777");
-        send("PUT /orders/_mapping", "{'properties': {'late': {'type': 'long'}}}").require();
+        send("PUT /orders/_mapping", "{'properties': {'late': {'type': 'long'}}}")
+                .require();
         send("PUT /orders/_settings", "{'gc_deletes': '2h'}").require();
         send("PUT /orders/_doc/gone?version=5&version_type=external", "{}").require();
         send("DELETE /orders/_doc/gone?version=500&version_type=external", "").require();
@@ -56,24 +57,33 @@ class AdoptionTest {
 
         assertThat(contentsOf("back")).isEqualTo(before);
         assertThat(send("GET /back/_settings", "").body()).contains("777", "7200s");
-        assertThat(send("PUT /back/_doc/gone?version=499&version_type=external", "{}").status())
+        assertThat(send("PUT /back/_doc/gone?version=499&version_type=external", "{}")
+                        .status())
                 .isEqualTo(409);
         String condition = "if_seq_no=" + seven.path("_seq_no") + "&if_primary_term=" + seven.path("_primary_term");
-        assertThat(send("PUT /back/_doc/7?" + condition, "{}").require().path("_version").asInt())
+        assertThat(send("PUT /back/_doc/7?" + condition, "{}")
+                        .require()
+                        .path("_version")
+                        .asInt())
                 .isEqualTo(3);
 
         adopt(source, "as=again").require();
         assertThat(contentsOf("again")).as("the replicas are as they were").isEqualTo(before);
-        await().atMost(Duration.ofMinutes(1)).until(() -> cluster.nodes().stream()
-                .noneMatch(node -> List.of(Path.of(node.data(), "adopting").toFile().list()).toString()
-                        .contains(source.substring("orders-".length()))));
+        await().atMost(Duration.ofMinutes(1))
+                .until(() -> cluster.nodes().stream()
+                        .noneMatch(node -> List.of(Path.of(node.data(), "adopting")
+                                        .toFile()
+                                        .list())
+                                .toString()
+                                .contains(source.substring("orders-".length()))));
     }
 
     @Test
     void whatCannotBeShownToBeWholeIsAdoptedOnlyOnRequest() throws IOException {
         fill("halves", "'number_of_shards': 2, 'number_of_groups': 2");
         List<JsonNode> before = contentsOf("halves");
-        int inFirst = sql("SELECT count(*) FROM halves WHERE _shard = 0").at("/0/0").asInt();
+        int inFirst =
+                sql("SELECT count(*) FROM halves WHERE _shard = 0").at("/0/0").asInt();
         String source = delete("halves", 6);
 
         // The other two voters get their files from this one.
@@ -125,7 +135,8 @@ class AdoptionTest {
         adopt(source, "as=empty").require();
         assertThat(sql("SELECT count(*) FROM empty").at("/0/0").asInt()).isZero();
         assertThat(adopt("renewed", "as=x").status()).isEqualTo(400);
-        assertThat(adopt("x-00000000-0000-0000-0000-000000000000", "as=x").status()).isEqualTo(404);
+        assertThat(adopt("x-00000000-0000-0000-0000-000000000000", "as=x").status())
+                .isEqualTo(404);
     }
 
     private void fill(String index, String settings) {
@@ -136,19 +147,29 @@ class AdoptionTest {
                 .mapToObj(n -> "{'index': {'_id': '%d'}}\n{'k': 'k%d', 'lines': [{'cents': %1$d}, {'cents': 1}]}\n"
                         .formatted(n, n % 7))
                 .collect(Collectors.joining("", "", "{'delete': {'_id': '3'}}\n"));
-        assertThat(send("POST /" + index + "/_bulk", bulk).require().path("errors").asBoolean())
+        assertThat(send("POST /" + index + "/_bulk", bulk)
+                        .require()
+                        .path("errors")
+                        .asBoolean())
                 .isFalse();
     }
 
     /** Gives its NAME-UUID, once so many replicas are listed under that. */
     private String delete(String index, int replicas) {
         cluster.awaitGreen();
-        String uuid = send("GET /" + index + "/_settings", "").require().findValue("uuid").asText();
+        String uuid = send("GET /" + index + "/_settings", "")
+                .require()
+                .findValue("uuid")
+                .asText();
         send("DELETE /" + index + "?uuid=" + uuid, "").require();
         String source = index + "-" + uuid;
-        await().atMost(Duration.ofMinutes(1)).until(() -> send("GET /_adopt", "").require().path("indices").valueStream()
-                .anyMatch(listed -> listed.path("source").asText().equals(source)
-                        && listed.path("replicas").size() == replicas));
+        await().atMost(Duration.ofMinutes(1))
+                .until(() -> send("GET /_adopt", "")
+                        .require()
+                        .path("indices")
+                        .valueStream()
+                        .anyMatch(listed -> listed.path("source").asText().equals(source)
+                                && listed.path("replicas").size() == replicas));
         return source;
     }
 
@@ -176,7 +197,9 @@ class AdoptionTest {
     }
 
     private JsonNode sql(String query) {
-        return send("POST /_sql", "{'query': '" + query + "', 'freshness': 'latest'}").require().required("rows");
+        return send("POST /_sql", "{'query': '" + query + "', 'freshness': 'latest'}")
+                .require()
+                .required("rows");
     }
 
     private Response send(String request, String body) {

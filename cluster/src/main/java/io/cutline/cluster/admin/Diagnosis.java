@@ -106,7 +106,7 @@ final class Diagnosis {
         return survey.reports().entrySet().stream()
                 .filter(report -> !report.getValue().forgotten().isEmpty())
                 .map(report ->
-                        "node %s keeps replicas that may have the only copy of some writes: %s. Before you delete one, read it with: cutline salvage FOLDER"
+                        "node %s keeps replicas that may have the only copy of some writes: %s. Before you delete one, take it back with `cutline admin adopt`, or read it with: cutline salvage FOLDER"
                                 .formatted(report.getKey(), report.getValue().forgotten()));
     }
 

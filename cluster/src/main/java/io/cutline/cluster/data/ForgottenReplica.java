@@ -1,15 +1,8 @@
 package io.cutline.cluster.data;
 
-import io.cutline.cluster.disk.ReplicaFolder;
-import io.cutline.shard.store.Rewind;
-import io.cutline.raft.CommitMark;
-import io.cutline.raft.ClosedLog;
 import com.google.common.primitives.Longs;
-import java.util.stream.IntStream;
-import java.util.function.Predicate;
-import java.util.TreeMap;
-import java.util.Map;
 import io.cutline.cluster.disk.KeptDefinition;
+import io.cutline.cluster.disk.ReplicaFolder;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.expr.Expr;
@@ -19,22 +12,29 @@ import io.cutline.core.settings.NodeSettings;
 import io.cutline.metadata.GroupInfo;
 import io.cutline.metadata.IndexInfo;
 import io.cutline.metadata.IndexSettings;
+import io.cutline.raft.ClosedLog;
+import io.cutline.raft.CommitMark;
 import io.cutline.shard.Lookup;
 import io.cutline.shard.ScanSpec;
 import io.cutline.shard.Shard;
 import io.cutline.shard.ShardReader;
 import io.cutline.shard.ShardStore;
 import io.cutline.shard.store.LuceneShardStore;
+import io.cutline.shard.store.Rewind;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.IntSummaryStatistics;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IOUtils;
 
@@ -102,8 +102,12 @@ public final class ForgottenReplica {
     private static void scanIds(ShardStore store, UUID index, Shard shard, Predicate<String> goesOn) {
         try (ShardReader reader = ((Shard.Opened.Ready) shard.openReader(shard.maxSeqNo())).reader()) {
             store.scanner(index, IDS)
-                    .scan(reader, -1, (rows, _) -> IntStream.range(0, rows.rows())
-                            .allMatch(row -> goesOn.test((String) rows.column(0).get(row))));
+                    .scan(
+                            reader,
+                            -1,
+                            (rows, _) -> IntStream.range(0, rows.rows())
+                                    .allMatch(row ->
+                                            goesOn.test((String) rows.column(0).get(row))));
         }
     }
 
@@ -118,8 +122,8 @@ public final class ForgottenReplica {
      *
      * @param wasGivenUp whether its group went on without it. Its mark of what was committed may then be out of date
      */
-    public static PreparedReplica prepare(Path folder, boolean wasGivenUp, Path into, DataService data, ShardStore store)
-            throws IOException {
+    public static PreparedReplica prepare(
+            Path folder, boolean wasGivenUp, Path into, DataService data, ShardStore store) throws IOException {
         GroupInfo group = groupIn(folder);
         Optional<IndexInfo> definition = KeptDefinition.in(folder);
         // The store must not take these shards for those of an index that it serves.

@@ -1,8 +1,8 @@
 package io.cutline.cluster.data;
 
-import io.cutline.core.wire.Since;
 import io.cutline.cluster.disk.ReplicaFolder;
 import io.cutline.core.wire.Codec;
+import io.cutline.core.wire.Since;
 import io.cutline.raft.ClosedLog;
 import io.cutline.raft.CommitMark;
 import io.cutline.raft.CorruptReplicaException;

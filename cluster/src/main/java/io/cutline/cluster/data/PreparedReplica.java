@@ -1,10 +1,10 @@
 package io.cutline.cluster.data;
 
-import java.util.Map;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.wire.Since;
 import io.cutline.metadata.IndexInfo;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 

@@ -1,8 +1,8 @@
 package io.cutline.cluster.disk;
 
+import io.cutline.core.disk.Durable;
 import io.cutline.metadata.ClusterState;
 import io.cutline.metadata.IndexInfo;
-import io.cutline.core.disk.Durable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -42,6 +42,7 @@ import org.slf4j.LoggerFactory;
  * damaged/UUID/      a replica that was set aside, until its successor has caught up
  * forgotten/UUID-N/  a replica that the metadata may have forgotten, until an operator deletes it
  * deleted/NAME-UUID/ the replicas of a deleted index, for a day
+ * adopting/UUID.UUID/ those of an earlier index, made ready for the index that adopts them
  * left/UUID          an empty file for a group that was moved from here, or replaced
  * joins/UUID/        the join indices of an index, which are built again if they are lost
  * spill/             the temporary files of queries
@@ -156,6 +157,7 @@ public final class DataFolder implements RosterDisk, AutoCloseable {
                         "trash",
                         "forgotten",
                         "deleted",
+                        "adopting",
                         "joins",
                         "spill",
                         "state",

@@ -1,26 +1,26 @@
 package io.cutline.cluster.disk;
 
-import io.cutline.metadata.ClusterState;
-import java.util.function.Supplier;
-import java.util.ArrayList;
-import java.util.List;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import io.cutline.core.disk.Durable;
+import io.cutline.metadata.ClusterState;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IOUtils;
 import org.slf4j.Logger;
@@ -97,7 +97,8 @@ public final class DeletedReplicas {
     /** The earlier index gets a new day, in case its adoption has failed. Gives what is to be deleted. */
     private synchronized List<Path> endAdoptions() throws IOException {
         List<Path> doomed = new ArrayList<>();
-        for (AdoptionFolders.Hold hold : currentState.get().map(adoptions::endedIn).orElse(List.of())) {
+        for (AdoptionFolders.Hold hold :
+                currentState.get().map(adoptions::endedIn).orElse(List.of())) {
             doomed.add(trash.resolve(UUID.randomUUID().toString()));
             adoptions.end(hold, doomed.getLast());
             List.copyOf(keptNanos.keySet()).stream()

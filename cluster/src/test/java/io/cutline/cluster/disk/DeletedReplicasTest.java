@@ -3,14 +3,14 @@ package io.cutline.cluster.disk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.core.data.Mapping;
-import io.cutline.metadata.IndexSettings;
-import io.cutline.metadata.IndexInfo;
 import io.cutline.metadata.ClusterState;
-import java.util.Optional;
-import java.util.List;
+import io.cutline.metadata.IndexInfo;
+import io.cutline.metadata.IndexSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;

@@ -12,7 +12,11 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** Upkeep of a running cluster, through any node's REST port. */
-@Command(name = "admin", description = "Drains or forgets a node, takes back a deleted index, or goes on after losing replicas for good.", subcommands = AdoptCommand.class)
+@Command(
+        name = "admin",
+        description =
+                "Drains or forgets a node, takes back a deleted index, or goes on after losing replicas for good.",
+        subcommands = AdoptCommand.class)
 final class AdminCommand {
     @Option(
             names = "--http",

@@ -42,7 +42,8 @@ final class AdoptCommand implements Callable<Integer> {
 
     @Option(
             names = "--accept-data-loss",
-            description = "Goes on with what there is, though it may lack writes. A shard with no replica begins empty.")
+            description =
+                    "Goes on with what there is, though it may lack writes. A shard with no replica begins empty.")
     boolean acceptsLoss;
 
     @Override
@@ -69,7 +70,8 @@ final class AdoptCommand implements Callable<Integer> {
     private void list() throws IOException {
         JsonNode reply = new RestClient(admin.http).require("GET", "/_adopt", Duration.ofMinutes(2));
         for (JsonNode index : reply.path("indices")) {
-            System.out.println(index.path("source").asText() + "  set aside " + index.path("set_aside").asText());
+            System.out.println(index.path("source").asText() + "  set aside "
+                    + index.path("set_aside").asText());
             index.path("replicas").forEach(replica -> System.out.println("    " + replica.asText()));
         }
         if (!reply.path("silent_nodes").isEmpty()) {

@@ -1,6 +1,5 @@
 package io.cutline.server.rest;
 
-import io.cutline.metadata.Deletion;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutline.cluster.meta.Command;
 import io.cutline.cluster.meta.IndexRules;
@@ -13,6 +12,7 @@ import io.cutline.core.data.Mapping;
 import io.cutline.cut.named.NamedCuts;
 import io.cutline.metadata.Admin;
 import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.Deletion;
 import io.cutline.metadata.IndexInfo;
 import io.cutline.metadata.MetadataView;
 import io.cutline.server.http.Json;
@@ -124,7 +124,9 @@ public final class IndexEndpoints {
         Optional<UUID> named = request.uuid("uuid");
         try {
             Optional<UUID> known = named.isPresent()
-                    ? catalog.syncWhileLeased().thenApply(state -> requireNamed(state, name, named)).join()
+                    ? catalog.syncWhileLeased()
+                            .thenApply(state -> requireNamed(state, name, named))
+                            .join()
                     : knownIndices.meantBy(name, request.client().requestReadNanos());
             namedCuts.findThoseOf(name).join();
 

@@ -2,11 +2,11 @@ package io.cutline.snapshot.adopt;
 
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.disk.Durable;
 import io.cutline.core.rpc.Transport;
 import io.cutline.metadata.Adoption;
 import io.cutline.metadata.IndexInfo;
 import io.cutline.metadata.Restoring;
-import io.cutline.core.disk.Durable;
 import io.cutline.snapshot.adopt.AdoptionCalls.PreparedShard;
 import java.io.ByteArrayInputStream;
 import java.io.FileOutputStream;

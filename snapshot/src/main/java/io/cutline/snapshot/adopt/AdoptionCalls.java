@@ -61,7 +61,8 @@ public final class AdoptionCalls {
 
     static final Rpc<Listing, AllKept> LIST = Rpc.of("adopt.list", Rpc.Lane.BULK, Listing.class, AllKept.class);
     static final Rpc<Prepare, Progress> PREPARE = Rpc.of("adopt.prepare", Rpc.Lane.BULK, Prepare.class, Progress.class);
-    static final Rpc<PreparedShard, Sizes> FILES = Rpc.of("adopt.files", Rpc.Lane.BULK, PreparedShard.class, Sizes.class);
+    static final Rpc<PreparedShard, Sizes> FILES =
+            Rpc.of("adopt.files", Rpc.Lane.BULK, PreparedShard.class, Sizes.class);
     static final Rpc<Read, Chunk> READ = Rpc.of("adopt.read", Rpc.Lane.BULK, Read.class, Chunk.class);
 
     private AdoptionCalls() {}

@@ -45,7 +45,8 @@ public record AdoptionPlan(IndexSettings settings, Mapping mapping, Adoption ado
                     chosen.add(best);
                     parts.add(new Adoption.Part(first, best.replica().seqNos(), equalsOf(best, ofGroup)));
                     doubtsAbout(best, ofGroup)
-                            .forEach(doubt -> doubts.add(describe(first, best.replica().endShard()) + ": " + doubt));
+                            .forEach(doubt ->
+                                    doubts.add(describe(first, best.replica().endShard()) + ": " + doubt));
                 });
         List<IndexInfo> definitions = Stream.concat(chosen.stream(), copies.stream())
                 .flatMap(copy -> copy.replica().definition().stream())
@@ -55,7 +56,9 @@ public record AdoptionPlan(IndexSettings settings, Mapping mapping, Adoption ado
         if (chosen.stream().map(Copy::isForgotten).distinct().count() > 1) {
             doubts.add("some shards are from forgotten/ and some from deleted/, so they may be of different times");
         }
-        if (chosen.stream().flatMap(copy -> copy.replica().definition().stream()).anyMatch(IndexInfo::lostWrites)) {
+        if (chosen.stream()
+                .flatMap(copy -> copy.replica().definition().stream())
+                .anyMatch(IndexInfo::lostWrites)) {
             doubts.add("the index was known to have lost writes");
         }
         Mapping mapping = mappingOf(chosen, doubts);
@@ -78,7 +81,11 @@ public record AdoptionPlan(IndexSettings settings, Mapping mapping, Adoption ado
                         || (copy.replica().isSound()
                                 && copy.replica().group().equals(wanted.group())
                                 && copy.replica().seqNos().equals(wanted.seqNos())
-                                && copy.replica().logged().lineage().last().equals(wanted.logged().lineage().last())))
+                                && copy.replica()
+                                        .logged()
+                                        .lineage()
+                                        .last()
+                                        .equals(wanted.logged().lineage().last())))
                 .map(Copy::source)
                 .toList();
     }
@@ -156,8 +163,9 @@ public record AdoptionPlan(IndexSettings settings, Mapping mapping, Adoption ado
         List<PreparedReplica> replicas = copies.stream().map(Copy::replica).toList();
         int least = replicas.stream().mapToInt(PreparedReplica::endShard).max().orElseThrow();
         List<Integer> fitting = IntStream.rangeClosed(least, IndexSettings.MAX_SHARDS)
-                .filter(count -> replicas.stream().allMatch(replica -> replica.someIds().entrySet().stream()
-                        .allMatch(id -> IndexInfo.shardOf(id.getKey(), count) == id.getValue())))
+                .filter(count -> replicas.stream()
+                        .allMatch(replica -> replica.someIds().entrySet().stream()
+                                .allMatch(id -> IndexInfo.shardOf(id.getKey(), count) == id.getValue())))
                 .boxed()
                 .toList();
         long ids = replicas.stream()

@@ -40,12 +40,14 @@ public record AdoptionSurvey(List<Copy> copies, List<String> troubles) {
         List<String> nodes = new ArrayList<>(state.nodes().keySet());
         nodes.stream().filter(node -> !state.isUp(node)).forEach(node -> failures.put(node, "it is down"));
         Prepare order = new Prepare(source, index, from);
-        for (nodes.removeAll(failures.keySet()); !answers.keySet().containsAll(nodes); nodes.removeAll(failures.keySet())) {
+        for (nodes.removeAll(failures.keySet());
+                !answers.keySet().containsAll(nodes);
+                nodes.removeAll(failures.keySet())) {
             check.run();
             // Those that have finished are asked too, or they would take the adoption for abandoned.
             Map<String, CompletableFuture<AdoptionCalls.Progress>> calls = new TreeMap<>();
-            nodes.forEach(node ->
-                    calls.put(node, transport.call(node, AdoptionCalls.PREPARE, order, AdoptionCalls.TIMEOUT)));
+            nodes.forEach(
+                    node -> calls.put(node, transport.call(node, AdoptionCalls.PREPARE, order, AdoptionCalls.TIMEOUT)));
             calls.forEach((node, call) -> {
                 try {
                     call.join().prepared().ifPresent(prepared -> answers.put(node, prepared));
@@ -62,7 +64,8 @@ public record AdoptionSurvey(List<Copy> copies, List<String> troubles) {
     }
 
     private void add(String node, Prepared prepared) {
-        prepared.replicas().forEach((folder, replica) -> copies.add(new Copy(new Adoption.Source(node, folder), replica)));
+        prepared.replicas()
+                .forEach((folder, replica) -> copies.add(new Copy(new Adoption.Source(node, folder), replica)));
         prepared.unreadable()
                 .forEach((folder, reason) ->
                         troubles.add(new Adoption.Source(node, folder) + " cannot be read: " + reason));

@@ -1,6 +1,5 @@
 package io.cutline.snapshot.adopt;
 
-import java.util.stream.Stream;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.io.MoreFiles;
@@ -13,10 +12,10 @@ import io.cutline.cluster.disk.KeptDefinition;
 import io.cutline.cluster.recovery.Listing;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.Glob;
+import io.cutline.core.disk.Durable;
 import io.cutline.core.rpc.Transport;
 import io.cutline.metadata.Adoption;
 import io.cutline.metadata.IndexInfo;
-import io.cutline.core.disk.Durable;
 import io.cutline.shard.store.Rewind;
 import io.cutline.snapshot.adopt.AdoptionCalls.Kept;
 import io.cutline.snapshot.adopt.AdoptionCalls.Prepare;
@@ -41,6 +40,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.lucene.util.IOSupplier;
 import org.apache.lucene.util.IOUtils;
 import org.slf4j.Logger;
@@ -77,13 +77,14 @@ public final class KeptReplicas {
     public void serve() {
         Transport transport = node.detours();
         transport.serve(AdoptionCalls.LIST, (_, _) -> inBackground(() -> new AdoptionCalls.AllKept(list())));
-        transport.serve(AdoptionCalls.PREPARE, (_, order) -> inBackground(() -> hold(order))
-                .thenCompose(folder -> progressOf(order, folder)));
+        transport.serve(
+                AdoptionCalls.PREPARE,
+                (_, order) -> inBackground(() -> hold(order)).thenCompose(folder -> progressOf(order, folder)));
         transport.serve(AdoptionCalls.FILES, (_, shard) -> inBackground(() -> new AdoptionCalls.Sizes(sizesOf(shard))));
         transport.serve(
                 AdoptionCalls.READ,
-                (_, read) -> inBackground(() -> new AdoptionCalls.Chunk(
-                        MoreFiles.asByteSource(fileOf(read.shard(), read.file()))
+                (_, read) -> inBackground(
+                        () -> new AdoptionCalls.Chunk(MoreFiles.asByteSource(fileOf(read.shard(), read.file()))
                                 .slice(read.offset(), CHUNK_BYTES)
                                 .read())));
         data.deleted().endAdoptionsBy(() -> Optional.of(node.catalog().state()).filter(_ -> node.isInTouch()));

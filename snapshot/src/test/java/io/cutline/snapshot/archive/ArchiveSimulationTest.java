@@ -2,8 +2,6 @@ package io.cutline.snapshot.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
@@ -35,6 +33,8 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IOFunction;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Nodes make, delete and sweep at once. Any may be held up at any step, for however long, or lose power there. After each step, every snapshot that
@@ -258,7 +258,9 @@ class ArchiveSimulationTest {
                     } catch (Damaged e) {
                         assertThat(e).hasMessageContaining("no file is freed");
                     }
-                    assertThat(blobs.keySet()).as("%s hidden from %s", hidden, from).containsAll(needed);
+                    assertThat(blobs.keySet())
+                            .as("%s hidden from %s", hidden, from)
+                            .containsAll(needed);
                     blobs.clear();
                     blobs.putAll(before);
                 }
