@@ -134,6 +134,7 @@ Every entry is listed below by subject, with the earlier or more basic ones firs
 - [Starts that are in doubt](starts-in-doubt.md)
 - [Files that rot while a node runs](rotting-files.md)
 - [Known losses, and keeping what is sound](known-losses.md)
+- [Witnesses: noticing a group that has gone back](witnesses.md)
 - [What deletes data](what-deletes-data.md)
 - [Taking back a deleted or forgotten index](adopt.md)
 

@@ -30,4 +30,5 @@ An only replica that changes its device without a clean stop waits for an operat
 
 **What is left.** A volume that is rolled back in place, or a clone of one without a name, as on NFS, ZFS or Btrfs, is an old disk (K3). That script shows it with `in-place`.
 No fix exists: the same node could have crashed at the moment of the copy, and must then open. If it has told no other node of a write since, every disk and device that is left is alike in both runs. Telling another node of each write would be a second replica.
+*That was wrong: a place in the log is enough. [Witnesses](../witnesses.md) now notice it, unless the node reached nobody, as in that script.*
 A machine that is cloned with its memory has the same incarnation. Outside Linux, so have two machines that bind the same address.

@@ -13,5 +13,6 @@ A client's request asks twice while its node has its lease, since one try ends a
 
 **Cost.** A call to the leader for each description. A new user waits some 10 s beside a silent node.
 
-**Left.** Health and `cutline.cuts` must answer without a leader, and so go by the last state that the node heard (`repro/open/cut_off_node_names_a_deleted_index.py`). No fix is possible: a node that is cut off gets the same messages whether or not an index was deleted, and the deletion may not wait for it.
+**Left.** Health and `cutline.cuts` must answer without a leader, and so go by the last state that the node heard (`repro/fixed/cut_off_node_names_a_deleted_index.py`). No fix is possible: a node that is cut off gets the same messages whether or not an index was deleted, and the deletion may not wait for it.
 To name no index would be untrue in the other case, and would hide what holds cuts back, which those two are promised to tell. Such a node's health is red, and begins by saying that it reaches no leader.
+*That was wrong, and [it is fixed](k23-names-without-a-lease.md).*

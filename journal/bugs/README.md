@@ -377,3 +377,5 @@ Every wait has an end, and a query keeps its cut while it waits.
 - [A refresh succeeded though a node never confirmed its cut (N7)](n7-refresh-passes-over-a-node.md)
 - [SET over HTTP succeeded and did nothing (N8)](n8-set-over-http.md)
 - 400: [After a reload by alias, the old join index kept its memory for good](400-deleted-origin-keeps-its-join-index.md)
+- [Witnesses forgot what old disks then lost (367, 368)](367-witnesses-forget.md)
+- [A node without a lease named a deleted index (rest of K23)](k23-names-without-a-lease.md)

@@ -1,6 +1,6 @@
 """An only replica does not open on a copy of its disk that lacks writes (W1, O23; the rest of bug 128). A node's whole volume is cloned, so every inode is the
 same. The node is cut off, acknowledges writes and dies, and starts on the clone at the same address. With `in-place` the volume itself is rolled back, which
-no node can notice. With `control` it starts on the original. Needs root, nftables and iproute2."""
+is outside the fault model: a node that reaches nobody has no witness. With `control` it starts on the original. Needs root, nftables and iproute2."""
 
 import sys
 
