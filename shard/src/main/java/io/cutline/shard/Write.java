@@ -28,9 +28,15 @@ public sealed interface Write {
     default Write readInRound(int round) {
         return switch (this) {
             case Index index -> new Index(index.id(), index.source(), index.expected(), index.external(), round);
-            case Create create -> new Create(create.id(), create.source(), create.external(), round);
+            case Create create ->
+                new Create(create.id(), create.source(), create.external(), round, create.hasEarlierZones());
             default -> this;
         };
+    }
+
+    /** Whether it may make a row whose dates go by the shipped rules. From its shard's first such write on, every row's do. */
+    default boolean needsShippedZones() {
+        return !sources().isEmpty() && !(this instanceof Create create && create.hasEarlierZones());
     }
 
     /** Replaces the document, or adds it. */
@@ -51,16 +57,25 @@ public sealed interface Write {
         }
     }
 
-    /** Adds the document, unless one has this id. With an external version, a remembered delete stops it too. */
+    /**
+     * Adds the document, unless one has this id. With an external version, a remembered delete stops it too.
+     *
+     * @param hasEarlierZones whether it is restored from below wire level 8, so that its dates must be read as they were then
+     */
     @Tag(1)
     record Create(
             String id,
             byte[] source,
             @Added(tag = 1) Optional<External> external,
-            @Since(8) @Added(tag = 2) int importRound)
+            @Since(8) @Added(tag = 2) int importRound,
+            @Since(9) @Added(tag = 3) boolean hasEarlierZones)
             implements Write {
         public Create(String id, byte[] source, Optional<External> external) {
-            this(id, source, external, 0);
+            this(id, source, external, 0, false);
+        }
+
+        public Create withEarlierZones() {
+            return new Create(id, source, external, importRound, true);
         }
 
         public Create(String id, byte[] source) {

@@ -68,8 +68,22 @@ public final class BulkEndpoint {
     public void addTo(Router router, Path spillFolder) {
         Router writers = router.forAnyUser().shedding();
         var endpoint = new Router.Spooling(spillFolder, this::bulk);
-        writers.add("POST PUT", "/_bulk", endpoint, "refresh", RestoreKey.NAME, ImportRounds.NAME);
-        writers.add("POST PUT", "/{index}/_bulk", endpoint, "refresh", RestoreKey.NAME, ImportRounds.NAME);
+        writers.add(
+                "POST PUT",
+                "/_bulk",
+                endpoint,
+                "refresh",
+                RestoreKey.NAME,
+                RestoreKey.EARLIER_ZONES,
+                ImportRounds.NAME);
+        writers.add(
+                "POST PUT",
+                "/{index}/_bulk",
+                endpoint,
+                "refresh",
+                RestoreKey.NAME,
+                RestoreKey.EARLIER_ZONES,
+                ImportRounds.NAME);
     }
 
     /** @param items writes the result of each */

@@ -27,7 +27,8 @@ public final class ImportRounds {
         int round = RestoreKey.isIn(request)
                 ? Integer.MAX_VALUE
                 : Ints.saturatedCast(Conditions.count(NAME, request.param(NAME).orElse("0")));
-        return round == 0 ? UnaryOperator.identity() : write -> write.readInRound(round);
+        UnaryOperator<Write> zones = RestoreKey.zonesOf(request);
+        return round == 0 ? UnaryOperator.identity() : write -> zones.apply(write.readInRound(round));
     }
 
     /** Completes when whatever an import has read so far is in the index, or never will be. */

@@ -106,7 +106,7 @@ final class ShardState {
             history.change(parser.mapping(), progress.maxSeqNo() + 1);
         }
         lastMapping = mapping;
-        if (stamp.zones() == ZoneEdition.SHIPPED) {
+        if (stamp.zones() == ZoneEdition.SHIPPED && writes.stream().anyMatch(Write::needsShippedZones)) {
             history.shipZonesFrom(progress.maxSeqNo() + 1);
         }
         ZoneEdition zones = history.zonesAt(progress.maxSeqNo() + 1);
