@@ -16,4 +16,4 @@ After the fix of bug 110, a pattern gave only those of its indices that the cut 
 **Cuts without those names.** An earlier build's cut is the same whether or not its indices shared an alias that is gone since, so no fix can both serve it and be right.
 It refuses every exclusion but that of an index or alias which it kept, and any search that reads aliases. So no deletion at such a cut takes what was to be spared.
 
-**Left.** There a pattern misses an index that only such an alias matched (`TargetsTest.expectedToFail…`). Refusing that would refuse every pattern. `finish-upgrade` cannot migrate such a cut: nothing stored has the alias, since the metadata's log is trimmed.
+**Patterns there.** At 09c368c4 one still missed an index that only such an alias matched, because refusing that refuses every pattern. But a refusal is right and the miss is not, so every pattern gets 409 at those cuts alone. So does a missing name under `ignore_unavailable`, which may have been that alias (`TargetsTest.anEarlierBuildsCutRefuses…`). `finish-upgrade` cannot migrate such a cut: nothing stored has the alias, since the metadata's log is trimmed.

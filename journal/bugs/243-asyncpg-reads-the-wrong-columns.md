@@ -25,6 +25,6 @@ A model's review read that an older `prepare()` went unnoticed once the client h
 
 **The cost.** After such a change a fresh query of that text fails too, until the transaction ends. Each text beyond 128 is charged 192 bytes until then.
 
-**What is left.** A `prepare()` from an earlier transaction can still be misread so (`PgProtocolTest.expectedToFail…`). PostgreSQL 15 gave the same swapped values. A new `prepare()` and a run of the old one are the very messages of one fresh query, so no server can tell them apart.
+**What is no bug.** A `prepare()` from an earlier transaction can still be misread so (`PgProtocolTest.aNewDescriptionReplaces…`). PostgreSQL 15 gave the same swapped values. A new `prepare()` and a run of the old one are the very messages of one fresh query, so no server can tell them apart.
 
 **Not a bug.** After a new field, a `SELECT *` that psycopg 3.3 has prepared gets 0A000: each time in autocommit, and otherwise once. It does just the same on PostgreSQL 15.

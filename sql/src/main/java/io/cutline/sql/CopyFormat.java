@@ -10,6 +10,9 @@ public record CopyFormat(boolean csv, boolean header, char delimiter, String nul
     private static final String SPECIAL = "\b\f\n\r\t\013\\";
     private static final String ESCAPED = "bfnrtv\\";
 
+    /** In octal. The protocol cannot carry the byte itself, and CSV has no escapes. */
+    private static final String ESCAPED_ZERO = "\\000";
+
     /** With its line break. A null value is SQL's NULL. */
     public String line(List<String> values) {
         StringBuilder line = new StringBuilder();
@@ -44,6 +47,10 @@ public record CopyFormat(boolean csv, boolean header, char delimiter, String nul
     private void escape(String value, StringBuilder line) {
         for (int i = 0; i < value.length(); i++) {
             char c = value.charAt(i);
+            if (c == 0) {
+                line.append(ESCAPED_ZERO);
+                continue;
+            }
             int special = SPECIAL.indexOf(c);
             if (special >= 0 || c == delimiter) {
                 line.append('\\');

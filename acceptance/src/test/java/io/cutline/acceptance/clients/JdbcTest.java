@@ -1,10 +1,13 @@
 package io.cutline.acceptance.clients;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.awaitility.Awaitility.await;
 
 import io.cutline.harness.local.LocalCluster;
+import java.io.IOException;
+import java.io.StringWriter;
 import java.math.BigDecimal;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -22,6 +25,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyManager;
 import org.postgresql.util.PSQLException;
 
 @ExtendWith(SharedCluster.class)
@@ -212,5 +216,30 @@ class JdbcTest {
     private static String stateOf(Statement statement, String failing) {
         return catchThrowableOfType(SQLException.class, () -> statement.execute(failing))
                 .getSQLState();
+    }
+
+    @Test
+    void aZeroByteIsRefusedOrEscapedAndNeverSent() throws SQLException, IOException {
+        cluster.rest(0)
+                .put("/labels", "{\"mappings\": {\"properties\": {\"label\": {\"type\": \"keyword\"}}}}")
+                .require();
+        cluster.rest(0)
+                .put("/labels/_doc/1?refresh=wait_for", "{\"label\": \"box\\u0000red\"}")
+                .require();
+        CopyManager copies = connection.unwrap(PGConnection.class).getCopyAPI();
+        try (Statement statement = connection.createStatement()) {
+            for (String value : List.of("label", "ARRAY[label]", "_source ->> 'label'")) {
+                assertThatThrownBy(() -> statement.executeQuery("SELECT 1, " + value + " FROM labels"))
+                        .hasMessageContaining("U+0000");
+            }
+            assertThatThrownBy(() -> copies.copyOut("COPY labels TO STDOUT (FORMAT csv)", new StringWriter()))
+                    .hasMessageContaining("U+0000");
+            ResultSet row = statement.executeQuery("SELECT to_json(label) FROM labels");
+            assertThat(row.next()).isTrue();
+            assertThat(row.getString(1)).isEqualTo("\"box\\u0000red\"");
+        }
+        StringWriter copied = new StringWriter();
+        copies.copyOut("COPY labels TO STDOUT", copied);
+        assertThat(copied).hasToString("box\\000red\n");
     }
 }

@@ -143,7 +143,25 @@ class SearchTest {
         rest.put("/_template/veteran?from_backup=true", json("""
                 {'index_patterns': 'veteran-*', 'settings': {'index': {'hidden': true}}, 'aliases': {'veterans': {'is_hidden': true}},
                  'mappings': {'properties': {'k': {'type': 'keyword', 'split_queries_on_whitespace': true}}}}""")).require();
-        assertThat(rest.put("/veteran-1/_doc/1", "{}").status()).isEqualTo(201);
+        assertThat(rest.put("/veteran-1/_doc/1?refresh=wait_for", "{}").status())
+                .isEqualTo(201);
+        try {
+            String all = json("{'query': {'match_all': {}}}");
+            for (String path : List.of("/veteran-*/_delete_by_query", "/veterans*/_search", "/vet*/_count")) {
+                assertThat(rest.post(path, all).body()).as(path).contains("the template [veteran] hides");
+            }
+            assertThat(rest.get("/vet*/_count").body()).contains("the template [veteran] hides");
+            for (String names : List.of("veteran-1", "veterans", "vet*,veteran-1")) {
+                assertThat(rest.post("/" + names + "/_count", all)
+                                .require()
+                                .get("count")
+                                .asInt())
+                        .isOne();
+            }
+            rest.post("/vet*,-veteran-1/_search", all).require();
+        } finally {
+            rest.delete("/veteran-1").require();
+        }
     }
 
     @Test

@@ -33,6 +33,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
+import org.postgresql.PGStatement;
 
 /** Time zones, against PostgreSQL. */
 @ExtendWith(Twins.Shared.class)
@@ -185,6 +186,40 @@ class TimeZonesTest {
                 }
             }
         }
+    }
+
+    @Test
+    void aPreparedStatementKeepsTheInstantsOfItsLiterals() throws SQLException {
+        for (String query : List.of(
+                "SELECT timestamptz '2024-03-31 12:00'::text",
+                "SELECT timestamp '2024-03-31 12:00'::timestamptz::text",
+                "SELECT date_trunc('day', '2024-03-31 01:00'::timestamptz)::text",
+                "SELECT count(*) FROM ticks WHERE at <= '2024-03-31 12:00'",
+                "SELECT count(*) FROM ticks WHERE at <= date '2024-03-31'",
+                "SELECT count(*) FROM ticks WHERE at <= ANY ('{2024-03-31 12:00}')")) {
+            try (Connection ours = twins.connect();
+                    Connection theirs = twins.postgres().connect()) {
+                assertThat(inChangingZones(query, ours)).as(query).isEqualTo(inChangingZones(query, theirs));
+            }
+        }
+    }
+
+    private static List<String> inChangingZones(String query, Connection connection) throws SQLException {
+        List<String> answers = new ArrayList<>();
+        try (Statement set = connection.createStatement();
+                PreparedStatement prepared = connection.prepareStatement(query)) {
+            prepared.unwrap(PGStatement.class).setPrepareThreshold(1);
+            for (int east : List.of(9, -5, 0, 9)) {
+                set.execute("SET TIME ZONE " + east);
+                answers.add(values(prepared));
+                // The same text, planned afresh, must not find the prepared one's plan.
+                try (PreparedStatement fresh = connection.prepareStatement(query + " ")) {
+                    fresh.unwrap(PGStatement.class).setPrepareThreshold(0);
+                    answers.add(values(fresh));
+                }
+            }
+        }
+        return answers;
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.cutline.server.pg;
 
+import io.cutline.core.ErrorCode;
 import io.netty.buffer.ByteBuf;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -45,7 +46,12 @@ final class Bytes {
         LONGS.set(array, at, value);
     }
 
+    /** Refuses a zero byte, which PostgreSQL's text never has. Clients in C would take it for the end of the value. */
     void text(String value) {
+        if (value.indexOf('\0') >= 0) {
+            throw ErrorCode.INVALID_ENCODING.error(
+                    "a value has the character U+0000, which the PostgreSQL protocol cannot carry. Select it with to_json(...), or over HTTP");
+        }
         byte[] encoded = value.getBytes(StandardCharsets.UTF_8);
         int at = claim(encoded.length);
         System.arraycopy(encoded, 0, array, at, encoded.length);

@@ -314,6 +314,7 @@ public final class DocumentEndpoints {
     /** All the documents of the present. */
     public Reply count(Request request) {
         List<IndexInfo> indices = named(request);
+        HiddenNames.requireNoneMatched(IndexNames.split(givenNames(request)), indices, catalog.state());
         long count = indices.stream()
                 .mapToLong(index -> documents.count(index).join())
                 .sum();
@@ -334,9 +335,13 @@ public final class DocumentEndpoints {
         });
     }
 
+    private static String givenNames(Request request) {
+        return Objects.requireNonNullElse(request.segment("index"), "_all");
+    }
+
     /** As a search's names, but of the present and of any number of indices. An index's own name needs only the write lease. */
     private List<IndexInfo> named(Request request) {
-        String given = Objects.requireNonNullElse(request.segment("index"), "_all");
+        String given = givenNames(request);
         List<String> names = IndexNames.split(given);
         boolean mustMatch = request.param("allow_no_indices").equals(Optional.of("false"));
         Supplier<ClusterState> present = Suppliers.memoize(() -> catalog.sync().join());

@@ -14,6 +14,7 @@ import io.cutline.metadata.IndexInfo;
 import io.cutline.metadata.MetadataView;
 import io.cutline.metadata.NamedCut;
 import io.cutline.plan.algebra.Lists;
+import io.cutline.server.rest.HiddenNames;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -83,6 +84,7 @@ public final class Targets {
             } else if (!name.contains("*")) {
                 named(state, name).forEach(index -> found.put(index.name(), index));
             } else if (known.isEmpty()) {
+                namesOfThen.ifPresent(then -> then.requireKnown(name));
                 matching(name, state, caller).forEach(index -> found.put(index.name(), index));
             }
         }
@@ -91,7 +93,9 @@ public final class Targets {
             throw ErrorCode.BAD_REQUEST.error(
                     "a search may read ", MAX_INDICES, " indices, but this names ", found.size());
         }
-        return List.copyOf(found.values());
+        List<IndexInfo> selected = List.copyOf(found.values());
+        HiddenNames.requireNoneMatched(names, selected, state);
+        return selected;
     }
 
     /** The indices that may hold documents, that the caller may read, and that have a name or an alias of this pattern. */
@@ -132,6 +136,9 @@ public final class Targets {
     private List<IndexInfo> named(ClusterState state, String name) {
         caller.require(Right.READ, name);
         List<IndexInfo> named = state.named(name);
+        if (named.isEmpty() && mayBeMissing) {
+            namesOfThen.ifPresent(then -> then.requireKnown(name));
+        }
         named.forEach(index -> caller.requireBehind(name, Right.READ, index.name()));
         // A new member of an alias can take long to open. If it has by the cut, holdAt notices.
         List<IndexInfo> filled = Lists.filter(named, IndexInfo::mayHoldDocuments);

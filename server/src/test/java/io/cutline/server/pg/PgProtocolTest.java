@@ -117,9 +117,9 @@ class PgProtocolTest {
         assertThat(runUndescribed("rows 1")).contains("0A000").doesNotContain("D(0)");
     }
 
-    /** Bug 243. PostgreSQL gives these rows too. */
+    /** These are the messages of a fresh query, and PostgreSQL 15 answers them with rows of the new columns too. */
     @Test
-    void expectedToFailADescriptionFromAnEarlierTransactionCountsBesideANewOne() throws IOException {
+    void aNewDescriptionReplacesOneFromAnEarlierTransaction() throws IOException {
         describeUnnamed("rows 1");
         sessions.columnName = "other";
         describeUnnamed("rows 1");

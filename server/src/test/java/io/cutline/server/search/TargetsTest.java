@@ -150,16 +150,17 @@ class TargetsTest {
         }
     }
 
-    /** Had the index shared the alias {@code hold} then, this should be refused. The cut would be the same if it had not. */
-    @Test
-    void expectedToFailAPatternAtAnEarlierBuildsCutKnowsASharedAliasThatIsGone() {
+    /** The index may have shared the alias {@code hold} then. The cut would be the same if it had not. */
+    @ParameterizedTest
+    @CsvSource({"ho*", "hold"})
+    void anEarlierBuildsCutRefusesWhatMayHaveMatchedASharedAliasThatIsGone(String name) {
         IndexInfo log = index("logs-1");
         var cut = new NamedCut(
                 "then", new UUID(4, 4), NamedCut.Status.READY, 1, 1, 0, List.of(new NamedCut.Covered(log, List.of())));
         ClusterState now = ClusterState.EMPTY.withIndex(log).withNamedCuts(List.of(cut));
 
-        assertThat(new Targets("ho*", false, Caller.UNRESTRICTED, now, "then").indices())
-                .isEmpty();
+        assertThatThrownBy(() -> new Targets(name, true, Caller.UNRESTRICTED, now, "then"))
+                .hasMessageContaining("has not kept");
     }
 
     @ParameterizedTest

@@ -27,6 +27,7 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -86,17 +87,20 @@ public final class Binder {
     public static Bound bind(
             Query query,
             List<Type> parameters,
-            Zone zone,
+            StatementZones zones,
             ClusterState state,
             BaseTables tables,
             boolean rowByRow,
             MemoryAccount memory) {
         Workspace first = new Workspace(memory, rowByRow, false);
-        Bound bound = bind(new Binder(query, state, tables, parameters, zone, first, memory));
-        return first.needsOrderKept()
-                ? bind(new Binder(
-                        query, state, tables, parameters, zone, new Workspace(memory, rowByRow, true), memory))
-                : bound;
+        Function<Workspace, Bound> binding = workspace -> {
+            Binder binder = new Binder(query, state, tables, parameters, zones.session(), workspace, memory);
+            return zones.differ()
+                    ? binder.typing.readingLiteralsIn(zones.ofLiterals(), () -> bind(binder))
+                    : bind(binder);
+        };
+        Bound bound = binding.apply(first);
+        return first.needsOrderKept() ? binding.apply(new Workspace(memory, rowByRow, true)) : bound;
     }
 
     private static Bound bind(Binder binder) {

@@ -6,7 +6,6 @@ import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.data.Type;
-import io.cutline.core.expr.value.Zone;
 import io.cutline.core.memory.MemoryAccount;
 import io.cutline.metadata.ClusterState;
 import io.cutline.metadata.IndexInfo;
@@ -19,6 +18,7 @@ import io.cutline.plan.rewrite.LogicalPlanner;
 import io.cutline.sql.bind.Binder;
 import io.cutline.sql.bind.Bound;
 import io.cutline.sql.bind.Effect;
+import io.cutline.sql.bind.StatementZones;
 import io.cutline.sql.catalog.BaseTables;
 import io.cutline.sql.parse.Parser;
 import io.cutline.sql.parse.Statement;
@@ -81,7 +81,7 @@ record Compiled(
     static Compiled of(
             List<Token> tokens,
             List<Type> declared,
-            Zone zone,
+            StatementZones zones,
             ClusterState state,
             BaseTables tables,
             boolean rowByRow,
@@ -99,7 +99,7 @@ record Compiled(
             return tables.find(name, readable);
         };
         Bound bound =
-                Binder.bind(read.query(), Lists.concat(declared, undeclared), zone, state, noting, rowByRow, memory);
+                Binder.bind(read.query(), Lists.concat(declared, undeclared), zones, state, noting, rowByRow, memory);
         if (read.mode() == Statement.Mode.EXPLAIN_ANALYZE && !bound.effects().isEmpty()) {
             throw ErrorCode.UNSUPPORTED.error("EXPLAIN ANALYZE of pg_cancel_backend or set_config is not supported");
         }
@@ -111,7 +111,7 @@ record Compiled(
                 throw e;
             }
             // As joins, the subqueries of a recursive term may need one round's rows twice.
-            return of(tokens, declared, zone, state, tables, true, memory);
+            return of(tokens, declared, zones, state, tables, true, memory);
         }
         PlanSize size = PlanSize.of(plan, List.of());
         // The catalog's rows are constants of the plan's own. The names are written out for a client.

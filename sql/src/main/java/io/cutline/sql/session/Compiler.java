@@ -14,6 +14,7 @@ import io.cutline.metadata.ClusterState;
 import io.cutline.metadata.MetadataView;
 import io.cutline.metadata.SavedView;
 import io.cutline.sql.bind.Binder;
+import io.cutline.sql.bind.StatementZones;
 import io.cutline.sql.catalog.BaseTables;
 import io.cutline.sql.parse.Statement;
 import io.cutline.sql.parse.Token;
@@ -85,10 +86,10 @@ final class Compiler {
         return new Compiler(view, own, itsTables, Optional.of(names -> itsTables.asking(everywhere, names)), this);
     }
 
-    Planned compile(List<Token> tokens, List<Type> declared, Zone zone, CancellationToken watch) {
+    Planned compile(List<Token> tokens, List<Type> declared, StatementZones zones, CancellationToken watch) {
         return held.bind(
                 () -> withActivityIfNeeded(
-                        compiler -> compiler.compileFromMemory(tokens, declared, zone, watch), watch),
+                        compiler -> compiler.compileFromMemory(tokens, declared, zones, watch), watch),
                 planned -> Optional.of(planned.compiled()));
     }
 
@@ -134,11 +135,12 @@ final class Compiler {
     }
 
     /** A name that is unknown here may have been created through another node a moment ago, so it asks before refusing. */
-    private Planned compileFromMemory(List<Token> tokens, List<Type> declared, Zone zone, CancellationToken watch) {
+    private Planned compileFromMemory(
+            List<Token> tokens, List<Type> declared, StatementZones zones, CancellationToken watch) {
         ClusterState known = catalog.state();
         Planned planned;
         try {
-            planned = compile(tokens, declared, zone, known, watch);
+            planned = compile(tokens, declared, zones, known, watch);
         } catch (CutlineException e) {
             if (!MAY_BE_OUT_OF_DATE.contains(e.code())) {
                 throw e;
@@ -147,28 +149,33 @@ final class Compiler {
             if (synced.version() == known.version()) {
                 throw e;
             }
-            return compile(tokens, declared, zone, synced, watch);
+            return compile(tokens, declared, zones, synced, watch);
         }
         // A lease does not promise that the node has heard of a new index.
         ClusterState newest = planned.compiled().listsIndices()
                 ? watch.await(catalog.syncWhileLeased().copy())
                 : planned.compiled().listsCuts() ? watch.await(catalog.leased().copy()) : known;
-        return newest.version() == known.version() ? planned : compile(tokens, declared, zone, newest, watch);
+        return newest.version() == known.version() ? planned : compile(tokens, declared, zones, newest, watch);
     }
 
     private Planned compile(
-            List<Token> tokens, List<Type> declared, Zone zone, ClusterState state, CancellationToken watch) {
+            List<Token> tokens,
+            List<Type> declared,
+            StatementZones zones,
+            ClusterState state,
+            CancellationToken watch) {
         boolean liftable = declared.isEmpty()
                 && tokens.size() <= MAX_CACHED_TOKENS
                 && tokens.stream().noneMatch(token -> token.kind() == Token.Kind.PARAMETER);
-        Optional<Planned> byShape = liftable ? byShape(tokens, zone, state, watch) : Optional.empty();
-        return byShape.orElseGet(() -> plan(Shape.unlifted(tokens, declared, zone), state, watch));
+        Optional<Planned> byShape = liftable ? byShape(tokens, zones, state, watch) : Optional.empty();
+        return byShape.orElseGet(() -> plan(Shape.unlifted(tokens, declared, zones), state, watch));
     }
 
     /** Empty on any failure: the query as written may be right, and if not it gives the better message. */
-    private Optional<Planned> byShape(List<Token> tokens, Zone zone, ClusterState state, CancellationToken watch) {
+    private Optional<Planned> byShape(
+            List<Token> tokens, StatementZones zones, ClusterState state, CancellationToken watch) {
         try {
-            return Optional.of(plan(Shape.lifted(tokens, zone), state, watch));
+            return Optional.of(plan(Shape.lifted(tokens, zones), state, watch));
         } catch (CutlineException e) {
             if (e.code() == ErrorCode.TOO_COMPLEX) {
                 throw e;
@@ -181,11 +188,14 @@ final class Compiler {
     private Planned plan(Shape shape, ClusterState state, CancellationToken watch) {
         // A plan for the aliases and fields of a named cut must not displace that for today's. No zone has an empty
         // name.
-        String key = (held.isAtNamedCut() ? "0:" : "") + shape.key();
+        String key = (held.isAtNamedCut() ? "0:" : "")
+                + (shape.zones().differ()
+                        ? "literals in " + inZone(shape.key(), shape.zones().ofLiterals())
+                        : shape.key());
         // It looks again when its turn comes, since many connections send a new query at once.
         Supplier<Compiled> planning =
-                () -> cached(key, shape.zone(), state).orElseGet(() -> planAndKeep(key, shape, state));
-        Compiled compiled = cached(key, shape.zone(), state).orElseGet(() -> planners.run(planning, watch));
+                () -> cached(key, shape.zones().session(), state).orElseGet(() -> planAndKeep(key, shape, state));
+        Compiled compiled = cached(key, shape.zones().session(), state).orElseGet(() -> planners.run(planning, watch));
         return new Planned(compiled, shape.values(compiled.parameterTypes()), shape, state.version());
     }
 
@@ -210,7 +220,7 @@ final class Compiler {
                     + Math.clamp(compiled.extraBytes(), 0, 1 << 30)
                     + Compiled.BYTES_PER_TOKEN
                             * (TOKENS_OF_ANY_PLAN + shape.tokens().size());
-            plans.put(compiled.usesZone() ? inZone(key, shape.zone()) : key, compiled, bytes);
+            plans.put(compiled.usesZone() ? inZone(key, shape.zones().session()) : key, compiled, bytes);
         }
         return compiled;
     }
@@ -219,7 +229,7 @@ final class Compiler {
         return guarded(
                 (long) Compiled.BYTES_PER_TOKEN * shape.tokens().size(),
                 memory -> Compiled.of(
-                        shape.tokens(), shape.declared(), shape.zone(), state, tables, shape.rowByRow(), memory));
+                        shape.tokens(), shape.declared(), shape.zones(), state, tables, shape.rowByRow(), memory));
     }
 
     /**

@@ -313,8 +313,11 @@ record NodeTables(
                         Hashing.murmur3_32_fixed().hashUnencodedChars(name).asInt(), 1 << 30);
     }
 
+    /** One user's statement or error may have a zero byte, which must not keep another from listing them. */
     private static List<Object> row(Object... values) {
-        return Arrays.asList(values);
+        return Arrays.stream(values)
+                .map(value -> value instanceof String text ? text.replace('\0', '\uFFFD') : value)
+                .toList();
     }
 
     private static Column text(String name) {

@@ -9,6 +9,7 @@ import io.cutline.metadata.IndexInfo;
 import io.cutline.plan.algebra.SubqueryRisk;
 import io.cutline.sql.Prepared;
 import io.cutline.sql.ResultTypeChanged;
+import io.cutline.sql.bind.StatementZones;
 import io.cutline.sql.parse.Token;
 import io.cutline.sql.session.Compiler.Planned;
 import java.time.Duration;
@@ -37,7 +38,7 @@ final class PreparedQuery implements Prepared {
     private final List<Token> tokens;
     private final boolean described;
     private boolean mayChange;
-    private Zone zone;
+    private StatementZones zones;
     private Planned planned;
     private long currentIn = NO_TRANSACTION;
     private long preparedAtNanos;
@@ -55,8 +56,8 @@ final class PreparedQuery implements Prepared {
         this.compiler = compiler;
         this.tokens = tokens;
         this.described = described;
-        this.zone = zone;
-        this.planned = compiler.compile(tokens, declared, zone, watch);
+        this.zones = new StatementZones(zone);
+        this.planned = compiler.compile(tokens, declared, zones, watch);
     }
 
     List<Token> tokens() {
@@ -105,15 +106,16 @@ final class PreparedQuery implements Prepared {
     void refresh(long transaction, Zone current, CancellationToken watch) {
         newFields = currentIn == transaction ? NewFields.MAY_BE_IGNORED : NewFields.COUNT;
         currentIn = NO_TRANSACTION;
-        if (!current.name().equals(zone.name())
+        if (!current.name().equals(zones.session().name())
                 || (described && planned.compiled().readsCatalog())) {
-            adopt(compiler.compile(tokens, parameterTypes(), current, watch));
-            zone = current;
+            StatementZones now = new StatementZones(current, zones.ofLiterals());
+            adopt(compiler.compile(tokens, parameterTypes(), now, watch));
+            zones = now;
         }
     }
 
     void planAgain(CancellationToken watch) {
-        Planned fresh = compiler.compile(tokens, parameterTypes(), zone, watch);
+        Planned fresh = compiler.compile(tokens, parameterTypes(), zones, watch);
         if (newFields == NewFields.MAY_BE_IGNORED && breaksItsDescription(fresh)) {
             newFields = NewFields.ARE_IGNORED;
         } else {

@@ -5,9 +5,9 @@ import io.cutline.core.data.Type;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.typing.Typing;
 import io.cutline.core.expr.value.TextFormat;
-import io.cutline.core.expr.value.Zone;
 import io.cutline.core.wire.Tags;
 import io.cutline.plan.algebra.Lists;
+import io.cutline.sql.bind.StatementZones;
 import io.cutline.sql.parse.Token;
 import io.cutline.sql.parse.Token.Kind;
 import java.util.ArrayList;
@@ -25,9 +25,10 @@ import java.util.Set;
  *
  * @param literals what the parameters stand for
  * @param rowByRow whether its subqueries are to run only for the rows that reach them
- * @param zone the session's, which the plan holds wherever it matters
+ * @param zones which the plan holds wherever they matter
  */
-record Shape(List<Token> tokens, List<Type> declared, List<Expr.Literal> literals, Zone zone, boolean rowByRow) {
+record Shape(
+        List<Token> tokens, List<Type> declared, List<Expr.Literal> literals, StatementZones zones, boolean rowByRow) {
     private static final Set<String> BEFORE = Set.of(
             "=", "<>", "<", "<=", ">", ">=", "like", "ilike", "between", "and", "date", "timestamp", "timestamptz");
     private static final Set<String> NOT_AFTER = Set.of("between", "in", "not");
@@ -36,12 +37,12 @@ record Shape(List<Token> tokens, List<Type> declared, List<Expr.Literal> literal
     private static final Set<String> GROUPING_SETS = Set.of("rollup", "cube", "sets");
 
     /** The query as it is. */
-    static Shape unlifted(List<Token> tokens, List<Type> declared, Zone zone) {
-        return new Shape(tokens, declared, List.of(), zone, false);
+    static Shape unlifted(List<Token> tokens, List<Type> declared, StatementZones zones) {
+        return new Shape(tokens, declared, List.of(), zones, false);
     }
 
     /** The query must have no parameters of its own. */
-    static Shape lifted(List<Token> written, Zone zone) {
+    static Shape lifted(List<Token> written, StatementZones zones) {
         int windows = 0;
         List<Token> tokens = new ArrayList<>(written);
         List<Expr.Literal> literals = new ArrayList<>();
@@ -50,7 +51,7 @@ record Shape(List<Token> tokens, List<Type> declared, List<Expr.Literal> literal
             Token before = written.get(i - 1);
             Token token = written.get(i);
             if ((token.is("(") && before.isIn(GROUPING_SETS)) || (token.is("over") && ++windows > 1)) {
-                return unlifted(written, List.of(), zone);
+                return unlifted(written, List.of(), zones);
             } else if (token.is("(") || token.is(")") || token.is("select") || token.is("table")) {
                 inList = token.is("(") && before.isIn(LISTS);
             } else if ((token.kind() == Kind.STRING || token.kind() == Kind.NUMBER)
@@ -61,11 +62,11 @@ record Shape(List<Token> tokens, List<Type> declared, List<Expr.Literal> literal
                 tokens.set(i, new Token(Kind.PARAMETER, Integer.toString(literals.size()), token.at()));
             }
         }
-        return new Shape(tokens, Lists.map(literals, Expr::type), literals, zone, false);
+        return new Shape(tokens, Lists.map(literals, Expr::type), literals, zones, false);
     }
 
     Shape takenRowByRow() {
-        return new Shape(tokens, declared, literals, zone, true);
+        return new Shape(tokens, declared, literals, zones, true);
     }
 
     /** Equal for statements that differ only in their constants, and rarely for others. It needs no parsing. */
@@ -109,7 +110,7 @@ record Shape(List<Token> tokens, List<Type> declared, List<Expr.Literal> literal
                         new Expr.Literal(
                                 types.get(i),
                                 TextFormat.parse(
-                                        types.get(i), (String) values.get(i).value(), zone)));
+                                        types.get(i), (String) values.get(i).value(), zones.ofLiterals())));
             }
         }
         return values;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.core.expr.value.Zone;
 import io.cutline.plan.algebra.Lists;
+import io.cutline.sql.bind.StatementZones;
 import io.cutline.sql.catalog.BaseTables;
 import io.cutline.sql.parse.Lexer;
 import io.cutline.sql.parse.SqlException;
@@ -47,7 +48,7 @@ class GoldenTest {
             Compiled compiled = Compiled.of(
                     Lexer.statements(query).getFirst(),
                     List.of(),
-                    Zone.UTC,
+                    new StatementZones(Zone.UTC),
                     node.state(),
                     BaseTables.NONE,
                     false,

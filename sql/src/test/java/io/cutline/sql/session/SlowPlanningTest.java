@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import io.cutline.core.cpu.Effort;
 import io.cutline.core.expr.value.Zone;
 import io.cutline.sql.Session;
+import io.cutline.sql.bind.StatementZones;
 import io.cutline.sql.catalog.BaseTables;
 import io.cutline.sql.parse.Lexer;
 import java.time.Duration;
@@ -83,7 +84,7 @@ class SlowPlanningTest {
             var _ = Compiled.of(
                     Lexer.statements(query).getFirst(),
                     List.of(),
-                    Zone.UTC,
+                    new StatementZones(Zone.UTC),
                     node.state(),
                     BaseTables.NONE,
                     false,

@@ -29,9 +29,9 @@ import org.postgresql.copy.CopyOut;
  */
 final class CutReader implements AutoCloseable {
     /** What follows a backslash in COPY's text format, and what that stands for. */
-    private static final String ESCAPES = "bfnrtv\\";
+    private static final String ESCAPES = "bfnrtv\\0";
 
-    private static final String ESCAPED = "\b\f\n\r\t\013\\";
+    private static final String ESCAPED = "\b\f\n\r\t\013\\\0";
 
     /** An oid comes from the index's uuid, so it tells the index from another cluster's of the same name. */
     private static final String OID = "SELECT oid::bigint FROM pg_catalog.pg_class WHERE relkind = 'r' AND relname = ";
@@ -163,7 +163,8 @@ final class CutReader implements AutoCloseable {
         int from = 0;
         for (int at = value.indexOf('\\'); at >= 0; at = value.indexOf('\\', from)) {
             plain.append(value, from, at).append(ESCAPED.charAt(ESCAPES.indexOf(value.charAt(at + 1))));
-            from = at + 2;
+            // A zero byte alone is written in octal, with three digits.
+            from = at + (value.charAt(at + 1) == '0' ? 4 : 2);
         }
         return plain.append(value, from, value.length()).toString();
     }
