@@ -23,4 +23,6 @@ To fail for each document that is never seen equal would fail every import besid
 
 **Cost.** Both sides are read once more, also if nothing writes. A write that takes over 15 s from one side to the other gives exit code 1. A document that never rests holds up the end by 30 s.
 
-**Left.** A value that both sides keep changing throughout those 30 s is not compared. It is then the writers' and not the import's, and its document is named as `busy`.
+**The rest.** A value that both sides keep changing throughout those 30 s cannot be compared. Its document was named as `busy`, and the exit code was 0, also if the two sides never had the same value.
+That is no proof, so the exit code is now 3. It is not 1, since nothing was seen to differ, and the index gets its usual `gc_deletes` back.
+`--compare ID` then settles those documents in seconds, so their writers need not pause for a whole run. The test is `ImportTest.aDocumentThatWasNeverSeenEqualIsNoSuccess`.

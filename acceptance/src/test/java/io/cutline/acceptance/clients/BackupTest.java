@@ -219,7 +219,9 @@ class BackupTest {
         fresh.rest(0).put("/successor", "{\"aliases\": {\"taken\": {}}}").require();
 
         run(cluster, "backup", "fed").require();
-        assertThat(run(fresh, "restore").require()).contains("did not get its alias taken back");
+        Program restore = run(fresh, "restore");
+        assertThat(restore.output()).contains("did not get its alias taken back");
+        assertThat(restore.exitCode()).isEqualTo(1);
 
         RestClient restored = fresh.rest(0);
         assertThat(restored.put("/feed/_doc/1?version=400&version_type=external", "{}")

@@ -1,5 +1,6 @@
 package io.cutline.acceptance.clients;
 
+import java.util.HashMap;
 import static io.cutline.acceptance.Needs.needs;
 import static io.cutline.acceptance.clients.SecuredCluster.SECRET;
 import static io.cutline.acceptance.clients.SecuredCluster.cutline;
@@ -327,6 +328,26 @@ class SecurityTest {
         assertThat(cluster.send(admin, "GET /_security/user", "").body())
                 .contains("kept")
                 .doesNotContain("SCRAM");
+    }
+
+    @Test
+    void aBackupLeavesOutWhatItsUserMayNotSeeOnlyIfTold(@TempDir Path dir) throws IOException {
+        for (String pattern : List.of("sales", "*")) {
+            String user = pattern.equals("*") ? "archivist" : "clerk";
+            cluster.send(admin, "PUT /_security/user/" + user, "{'password': 'a long password', 'rights': {'%s': 'read'}}".formatted(pattern)).require();
+            Map<String, String> login = new HashMap<>(cluster.environment);
+            login.putAll(Map.of("CUTLINE_USER", user, "CUTLINE_PASSWORD", "a long password"));
+            Path folder = dir.resolve(user);
+            Program run = cutline(login, "backup", folder.toString(), "sales", "--http=" + http, "--sql=" + sql);
+            if (pattern.equals("*")) {
+                run.require();
+            } else {
+                assertThat(run.output()).contains("--readable-only");
+                assertThat(run.exitCode()).isEqualTo(4);
+                assertThat(folder).doesNotExist();
+                cutline(login, "backup", folder.toString(), "sales", "--http=" + http, "--sql=" + sql, "--readable-only").require();
+            }
+        }
     }
 
     @Test

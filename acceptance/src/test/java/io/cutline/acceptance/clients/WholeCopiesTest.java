@@ -181,8 +181,9 @@ class WholeCopiesTest {
             }
             return node.get();
         })) {
-            assertThat(tool(proxy.address(), "restore", List.of()).require())
-                    .contains("did not get its alias current back");
+            Program restore = tool(proxy.address(), "restore", List.of());
+            assertThat(restore.output()).contains("did not get its alias current back");
+            assertThat(restore.exitCode()).isEqualTo(1);
         }
 
         assertThat(rest.get("/_alias/current").require().fieldNames())

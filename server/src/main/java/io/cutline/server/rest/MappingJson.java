@@ -1,5 +1,6 @@
 package io.cutline.server.rest;
 
+import io.cutline.server.search.RefusedFields;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
@@ -97,7 +98,7 @@ final class MappingJson {
     static Mapping parse(JsonNode mappings, Mapping existing) {
         ObjectNode root = Json.asObject(mappings, "mappings");
         String meta =
-                root.has("_meta") ? Json.asObject(root.remove("_meta"), "_meta").toString() : "";
+                root.has("_meta") ? RefusedFields.carriedInto(Json.asObject(root.remove("_meta"), "_meta"), existing).toString() : "";
         if (meta.length() > LONGEST_META) {
             throw ErrorCode.BAD_DOCUMENT.error("_meta may have at most ", LONGEST_META, " characters");
         }

@@ -1,5 +1,6 @@
 package io.cutline.server.rest;
 
+import io.cutline.core.access.Rights;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
@@ -29,6 +30,9 @@ public final class TemplateEndpoints {
     /** The template has been stored before, and is held only to what a stored one is. */
     private static final String FROM_BACKUP = "from_backup";
 
+    /** The list is refused unless the caller may read every index, and so sees every template and view. */
+    private static final String REQUIRE_ALL = "require_all";
+
     private static final int MAX_PATTERNS = 32;
     private static final int MAX_LENGTH = 256 << 10;
 
@@ -46,7 +50,7 @@ public final class TemplateEndpoints {
             router.add("PUT POST", all + "/{name}", request -> put(request, legacy), "create", "cause", FROM_BACKUP);
             router.add("DELETE", all + "/{name}", request -> delete(request, legacy));
             router.forAnyUser().add("GET", all + "/{name}", request -> list(request, legacy));
-            router.forAnyUser().add("GET", all, request -> list(request, legacy));
+            router.forAnyUser().add("GET", all, request -> list(request, legacy), REQUIRE_ALL);
         }
     }
 
@@ -113,6 +117,9 @@ public final class TemplateEndpoints {
 
     /** A template is shown to those who may read all that it could create. */
     private Reply list(Request request, boolean legacy) {
+        if (request.flag(REQUIRE_ALL)) {
+            request.caller().require(Right.READ, Rights.EVERY_INDEX);
+        }
         String wanted = Objects.requireNonNullElse(request.segment("name"), "*");
         List<IndexTemplate> found = catalog.sync().join().templates().stream()
                 .filter(template -> template.legacy() == legacy && Glob.selects(wanted, template.name()))

@@ -66,6 +66,7 @@ record Scope(Targets targets, int place, List<String> nesting) {
             case "_index" -> builtIn(name, FieldType.KEYWORD, Sql.text(index().name()));
             default -> {
                 targets.use(name);
+                RefusedFields.requireNotAmong(index(), name);
                 yield index().mapping().field(name).map(this::of);
             }
         };
@@ -92,7 +93,10 @@ record Scope(Targets targets, int place, List<String> nesting) {
                 .orElseGet(() -> new Table(index().mapping(), nesting)
                         .fields().stream()
                                 .filter(field -> Targets.isAtOrBelow(field, name))
-                                .map(this::of)
+                                .map(mapped -> {
+                                    RefusedFields.requireNotAmong(index(), mapped.name());
+                                    return of(mapped);
+                                })
                                 .toList());
     }
 

@@ -1,5 +1,6 @@
 package io.cutline.tools.files;
 
+import picocli.CommandLine.Option;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -23,11 +24,19 @@ public final class BackupCommand implements Callable<Integer> {
     @Parameters(index = "1..*", arity = "1..*", paramLabel = "INDEX", description = "The indices to copy.")
     Set<String> names;
 
+    /** It is off because the backup might lack templates and views. Turn it on if the user may read only some indices. */
+    @Option(names = "--readable-only", description = "Leaves out the templates and views that this user may not see.")
+    boolean readableOnly;
+
     @Mixin
     NodeOptions options;
 
     @Override
     public Integer call() throws IOException, SQLException {
+        if (!readableOnly && !Templates.areAllShown(options.node().rest())) {
+            throw new IllegalStateException("this user may not read every index, and so may not see every template and view that belongs in the backup. "
+                    + "Take it with read on *, or give --readable-only to leave those out");
+        }
         for (Manifest.Index index : take().indices()) {
             System.out.printf(
                     "%s: %,d documents%n", index.name(), index.contents().documents());

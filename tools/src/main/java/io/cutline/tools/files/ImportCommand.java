@@ -1,5 +1,8 @@
 package io.cutline.tools.files;
 
+import java.util.Set;
+import java.util.HashSet;
+import java.util.Optional;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutline.tools.client.Json;
@@ -33,7 +36,8 @@ import picocli.CommandLine.Parameters;
         name = "import",
         description = {
             "Copies an index from a running OpenSearch, while writers write to both. See docs/guides/migrating.md.",
-            "If it stops, run it again. Exits with 1 if any document was rejected, or differs."
+            "If it stops, run it again. Exits with 1 if any document was rejected, or differs,",
+"and with 3 if the only doubt is about documents that changed too fast to be compared."
         })
 public final class ImportCommand implements Callable<Integer> {
     /** Deletes are remembered this long while an import is unfinished. Nodes know this value, and then answer no update with a noop. */
@@ -41,6 +45,9 @@ public final class ImportCommand implements Callable<Integer> {
 
     /** About half a million documents, which are in memory while they are checked. */
     private static final long MOST_UNCHECKED_BYTES = Long.getLong("cutline.import.uncheckedBytes", 32 << 20);
+
+    /** The exit code if nothing was seen to differ, but some document was never seen the same. */
+    private static final int UNPROVEN = 3;
 
     private static final int MOST_PAGE_SIZE = 10_000;
 
@@ -75,6 +82,14 @@ public final class ImportCommand implements Callable<Integer> {
             names = "--external-versions",
             description = "All writers send external versions, so a document may replace one of a lower version.")
     boolean externalVersions;
+
+    /** It is off because it copies nothing. Use it for the documents that a run has named, once their writers rest. */
+    @Option(
+            names = "--compare",
+            paramLabel = "ID",
+            description = "Only compares this document on both sides, and changes nothing. Give it once for each.",
+            showDefaultValue = Visibility.NEVER)
+    Set<String> compared = new HashSet<>();
 
     @Option(
             names = "--array",
@@ -119,9 +134,10 @@ public final class ImportCommand implements Callable<Integer> {
         }
         source = new OpenSearchIndex(url, name, System.getenv("OPENSEARCH_LOGIN"), authority);
         copy = Gateways.ofOneCluster(http, Objects.requireNonNullElse(copyName, name));
-        if (copy.throughAny(RemoteIndex::describe).isEmpty()) {
-            create();
+        if (!compared.isEmpty()) {
+            return compareOnly();
         }
+        copy.throughAny(RemoteIndex::describe).ifPresentOrElse(existing -> existing.requireShards(Optional.ofNullable(shards)), this::create);
         // Before anything is read: from now on a delete stops whatever older state of its document is on the way.
         round = new ImportRound(
                 source,
@@ -137,15 +153,15 @@ public final class ImportCommand implements Callable<Integer> {
         var unchecked = new SentPages(file.resolveSibling(file.getFileName() + ".sent"));
         ImportProgress progress = begin(file, description, unchecked);
         try (Router router = new Router(copy.nodes())) {
-            var check =
-                    new ImportCheck(source, () -> copy.upFirst(router), round, pageSize, parallel, externalVersions);
+            var comparison = new ImportComparison(source, () -> copy.upFirst(router), pageSize, parallel);
+            var check = new ImportCheck(source, () -> copy.upFirst(router), round, comparison, parallel, externalVersions);
             copyAll(
                     progress,
                     unchecked,
                     new PageWriter(() -> importer(router), round, unchecked, description.mappings(), rounded),
                     check);
             long rejected = progress.state().rejected();
-            boolean agree = haveTheSameDocuments(router, check, description, rejected);
+            boolean agree = haveTheSameDocuments(router, comparison, description, rejected);
             if (agree) {
                 keepDeletes(copy.upFirst(router), null);
             } else {
@@ -157,8 +173,29 @@ public final class ImportCommand implements Callable<Integer> {
                                 + "If its writer cannot go on from there, import into a new index, with --as.");
             }
             progress.delete();
-            return agree && rejected == 0 ? 0 : 1;
+            return exitCode(agree && rejected == 0, comparison);
         }
+    }
+
+    private int compareOnly() {
+        if (prepareOnly || copy.throughAny(RemoteIndex::describe).isEmpty()) {
+            throw new IllegalStateException("--compare needs a copy that exists, and does not go with --prepare");
+        }
+        var comparison = new ImportComparison(source, () -> copy, pageSize, parallel);
+        source.refresh();
+        long differing = comparison.nameLasting(compared);
+        System.out.printf("%,d of %,d ids have the same document, or none, on both sides%n", compared.size() - differing - comparison.busy(), compared.size());
+        return exitCode(differing == 0, comparison);
+    }
+
+    private static int exitCode(boolean agree, ImportComparison comparison) {
+        if (!agree) {
+            return 1;
+        } else if (comparison.busy() > 0) {
+            System.err.println("The busy documents were never seen the same on both sides. Pause their writers, and run this again with --compare ID for each.");
+            return UNPROVEN;
+        }
+        return 0;
     }
 
     private Importer importer(Router router) {
@@ -175,10 +212,10 @@ public final class ImportCommand implements Callable<Integer> {
 
     /** But for those that were rejected. If the copy has each of the source's, equal counts at rest show that it has no others. */
     private boolean haveTheSameDocuments(
-            Router router, ImportCheck check, RemoteIndex.Description description, long rejected) {
+            Router router, ImportComparison comparison, RemoteIndex.Description description, long rejected) {
         System.out.println("Comparing each document");
         List<Long> before = source.position();
-        long unmatched = check.nameUnmatched(each -> readAll(ranges(), each));
+        long unmatched = comparison.nameUnmatched(each -> readAll(ranges(), each));
         copy.upFirst(router).throughAny(RemoteIndex::refresh);
         long there = source.count();
         long here = copy.upFirst(router).throughAny(RemoteIndex::count);
@@ -186,7 +223,7 @@ public final class ImportCommand implements Callable<Integer> {
         if (unmatched == 0 && here == there && source.position().equals(before)) {
             return true;
         }
-        return check.nameStrays(description.settings().path("number_of_shards").asInt()) == 0 && unmatched <= rejected;
+        return comparison.nameStrays(description.settings().path("number_of_shards").asInt()) == 0 && unmatched <= rejected;
     }
 
     private void readAll(List<Range> ranges, Consumer<OpenSearchIndex.Page> each) {

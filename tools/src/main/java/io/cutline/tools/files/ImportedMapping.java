@@ -1,5 +1,7 @@
 package io.cutline.tools.files;
 
+import java.util.TreeSet;
+import java.util.Map;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -17,12 +19,16 @@ import java.util.function.Predicate;
 
 /**
  * Makes a mapping of OpenSearch's into the nearest that a cluster takes. It asks the cluster about each part, and so keeps no list
- * of what that supports.
+ * of what that supports. A field that loses an option could match other documents here, so the mapping has searches of it refused.
  */
 final class ImportedMapping {
     private static final String USUAL_SUB_FIELD = "keyword";
 
+    /** An index that defines one of these analyzes text in its own way, although no field says so. */
+    private static final List<String> IMPLICIT_ANALYZERS = List.of("default", "default_search", "default_search_quoted", "standard");
+
     private final JsonNode original;
+    private final boolean hasImplicitAnalyzer;
     private final boolean ignoresMalformed;
     private final Predicate<JsonNode> accepted;
     private final Consumer<String> notes;
@@ -30,6 +36,7 @@ final class ImportedMapping {
     /** The dotted names of fields and objects. */
     private final Set<String> mapped = new HashSet<>();
 
+    private final Set<String> unsearchable = new TreeSet<>();
     private final Set<String> nested = new HashSet<>();
     private final Set<String> arrays = ConcurrentHashMap.newKeySet();
 
@@ -49,8 +56,9 @@ final class ImportedMapping {
             throw new IllegalStateException("--array names a field that the index does not map");
         }
         this.arrays.addAll(arrays);
-        if (index.settings().at("/analysis/analyzer").has("default")) {
-            notes.accept("the default analyzer is left out: match() splits words as the standard one does");
+        hasImplicitAnalyzer = IMPLICIT_ANALYZERS.stream().anyMatch(index.settings().at("/analysis/analyzer")::has);
+        if (hasImplicitAnalyzer) {
+            notes.accept("the index's own analyzer is left out, so searches of text fields are refused");
         }
     }
 
@@ -98,8 +106,33 @@ final class ImportedMapping {
 
     ObjectNode build() {
         ObjectNode root = object("", original, false);
+        original.path("derived").fieldNames().forEachRemaining(unsearchable::add);
+        refuseTargetsOfCopies();
+        if (hasImplicitAnalyzer || !unsearchable.isEmpty()) {
+            ObjectNode refused = root.withObjectProperty("_meta").putObject("refuse_searches");
+            unsearchable.forEach(refused.putArray("fields")::add);
+            if (hasImplicitAnalyzer) {
+                refused.put("all_text", true);
+            }
+        }
         // Unless told otherwise, OpenSearch maps new fields.
         return root.has("dynamic") ? root : root.put("dynamic", true);
+    }
+
+    /** There they and their sub-fields have the values of other fields too. */
+    private void refuseTargetsOfCopies() {
+        Map<String, ObjectNode> fields = RemoteIndex.fieldsOf(original);
+        Set<String> targets = new TreeSet<>();
+        fields.values().forEach(field -> field.path("copy_to").forEach(target -> targets.add(target.asText())));
+        for (String target : targets) {
+            note(target, "gets no values by copy_to, so searches of it are refused");
+            unsearchable.add(target);
+            if (fields.containsKey(target)) {
+                fields.get(target).path("fields").forEachEntry((sub, _) -> unsearchable.add(target + "." + sub));
+            } else {
+                unsearchable.add(target + "." + USUAL_SUB_FIELD);
+            }
+        }
     }
 
     private ObjectNode object(String path, JsonNode definition, boolean inArray) {
@@ -170,7 +203,7 @@ final class ImportedMapping {
 
     /** Without sub-fields. Null if it can have no column. */
     private ObjectNode field(String path, JsonNode definition) {
-        ObjectNode whole = ((ObjectNode) definition).deepCopy().without("fields");
+        ObjectNode whole = ((ObjectNode) definition).deepCopy().without(List.of("fields", "copy_to"));
         if (ignoresMalformed && !whole.has("ignore_malformed")) {
             whole.put("ignore_malformed", true);
         }
@@ -188,7 +221,8 @@ final class ImportedMapping {
             if (acceptsField(kept.deepCopy().set(key, value))) {
                 kept.set(key, value);
             } else {
-                note(path, key + " " + value + " is left out, so queries may match other documents than in OpenSearch");
+                note(path, key + " " + value + " is left out, so searches of it are refused");
+                unsearchable.add(path);
             }
         });
         return kept;

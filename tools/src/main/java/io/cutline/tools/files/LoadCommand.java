@@ -127,14 +127,7 @@ public final class LoadCommand implements Callable<Integer> {
             rehearsal = rehearse(data, ids, reading(proposal::types), Json.MAPPER.createObjectNode());
             create(nodes, reading(() -> definition(proposal)));
         } else {
-            if (shards.filter(count -> count
-                            != existing.get()
-                                    .settings()
-                                    .path("number_of_shards")
-                                    .asInt())
-                    .isPresent()) {
-                throw new IllegalStateException("--shards differs from the shards of " + name + ", which exists");
-            }
+            existing.get().requireShards(shards);
             Map<String, String> added = reading(() -> columnsToAdd(existing.get(), data));
             rehearsal = rehearse(data, ids, added, existing.get().mappings());
             if (!append && rehearsal.makesIds()) {

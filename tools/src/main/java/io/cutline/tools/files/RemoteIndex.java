@@ -25,6 +25,14 @@ record RemoteIndex(RestClient rest, String name) {
 
     /** @param types by dotted name, with the sub-fields */
     record Description(JsonNode settings, JsonNode mappings, JsonNode aliases, Map<String, String> types) {
+        /** Refuses a {@code --shards} that could have no effect. */
+        void requireShards(Optional<Integer> given) {
+            int own = settings.path("number_of_shards").asInt();
+            if (given.orElse(own) != own) {
+                throw new IllegalStateException("--shards differs from the %d of the index, which exists".formatted(own));
+            }
+        }
+
         boolean isDynamic() {
             return mappings.path("dynamic").asBoolean();
         }

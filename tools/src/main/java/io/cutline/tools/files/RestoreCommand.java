@@ -24,8 +24,9 @@ import picocli.CommandLine.Parameters;
 /** {@code cutline restore}. */
 @Command(
         name = "restore",
-        description =
-                "Creates the indices of a backup, which must not exist, fills them, and reads them back to compare.")
+        description = {
+                "Creates the indices of a backup, which must not exist, fills them, and reads them back to compare.",
+                "Exits with 1 if they are whole, but an alias, a view or a template could not be restored."})
 public final class RestoreCommand implements Callable<Integer> {
     private static final int IF_UNUSED_SINCE = 8;
     private static final String IN_USE = "that name is in use";
@@ -67,20 +68,20 @@ public final class RestoreCommand implements Callable<Integer> {
                 new IndexRestore(index, folder, router, reader).run(manifest.cut());
             }
         }
-        restoreAliases(indices);
+        boolean isWhole = restoreAliases(indices);
         if (manifest.views() != null) {
-            Views.restore(
+            isWhole &= Views.restore(
                     options.node().rest(),
                     names.isEmpty() ? manifest.views() : Views.over(names, false, manifest.views()));
         }
         if (names.isEmpty() && manifest.templates() != null) {
-            Templates.restore(options.node().rest(), manifest.templates());
+            isWhole &= Templates.restore(options.node().rest(), manifest.templates());
         }
-        return 0;
+        return isWhole ? 0 : 1;
     }
 
-    /** Last, and each with all its indices at once, so that none ever shows a part. One that is refused costs no other. */
-    private void restoreAliases(List<Manifest.Index> indices) {
+    /** Last, and each with all its indices at once, so that none ever shows a part. One that is refused costs no other. Gives whether none was. */
+    private boolean restoreAliases(List<Manifest.Index> indices) {
         Map<String, ArrayNode> actions = new TreeMap<>();
         for (Manifest.Index index : indices) {
             if (index.aliases() != null) {
@@ -94,11 +95,15 @@ public final class RestoreCommand implements Callable<Integer> {
                                         .setAll((ObjectNode) settings));
             }
         }
-        actions.forEach((alias, additions) -> add(alias, additions)
-                .ifPresent(obstacle -> additions
-                        .findValuesAsText("index")
-                        .forEach(index -> System.out.printf(
-                                "%s did not get its alias %s back, since %s%n", index, alias, obstacle))));
+        boolean hasAll = true;
+        for (var alias : actions.entrySet()) {
+            Optional<String> obstacle = add(alias.getKey(), alias.getValue());
+            hasAll &= obstacle.isEmpty();
+            obstacle.ifPresent(why -> alias.getValue()
+                    .findValuesAsText("index")
+                    .forEach(index -> System.err.printf("%s did not get its alias %s back, since %s%n", index, alias.getKey(), why)));
+        }
+        return hasAll;
     }
 
     /** Gives the reason for a refusal. A name that has come to stand for something else is left to that. */

@@ -65,8 +65,8 @@ final class Views {
         return all.stream().filter(view -> chosen.contains(view.name())).toList();
     }
 
-    /** One whose name is in use is left to that, and one that lacks a table is left out. So is any that reads either, unless that is unchanged. */
-    static void restore(RestClient rest, List<View> views) {
+    /** One whose name is in use is left to that, and one that lacks a table is left out. So is any that reads either, unless that is unchanged. Gives whether the cluster now has them all. */
+    static boolean restore(RestClient rest, List<View> views) {
         Set<String> existing = views.isEmpty()
                 ? Set.of()
                 : read(rest).stream().map(View::statement).collect(Collectors.toSet());
@@ -79,10 +79,11 @@ final class Views {
                             : Optional.of("it reads a view that was not");
             if (obstacle.isEmpty()) {
                 restored.add(view.name());
+                System.out.printf("The view %s is as in the backup%n", view.name());
+            } else {
+                System.err.printf("The view %s was not restored: %s%n", view.name(), obstacle.get());
             }
-            System.out.printf(
-                    "The view %s %s%n",
-                    view.name(), obstacle.map(why -> "was not restored: " + why).orElse("is as in the backup"));
         }
+        return restored.size() == views.size();
     }
 }
