@@ -379,3 +379,6 @@ Every wait has an end, and a query keeps its cut while it waits.
 - 400: [After a reload by alias, the old join index kept its memory for good](400-deleted-origin-keeps-its-join-index.md)
 - [Witnesses forgot what old disks then lost (367, 368)](367-witnesses-forget.md)
 - [A node without a lease named a deleted index (rest of K23)](k23-names-without-a-lease.md)
+- [`import`, `backup` and `restore` left something out, and succeeded (N4, N6)](n4-copies-that-lack-something-succeed.md)
+- [The console ran a statement unasked, and showed rows under the wrong heading (N9, N15, N16)](n9-console-acts-or-shows-unasked.md)
+- [`load` exited with 0 and did less than the file said (N10, N11, N13)](n10-load-succeeds-with-less-than-the-file.md)

@@ -112,7 +112,8 @@ class ImportTest {
         source.put("/stemmed", """
                 {"settings": {"analysis": {"analyzer": {"default": {"type": "simple"}}}}}""").require();
         for (String index : List.of("labels", "stemmed")) {
-            source.put("/" + index + "/_doc/1", "{\"tag\": \"Keep\", \"note\": \"r2d2\", \"city\": \"Oslo\"}").require();
+            source.put("/" + index + "/_doc/1", "{\"tag\": \"Keep\", \"note\": \"r2d2\", \"city\": \"Oslo\"}")
+                    .require();
             Program.run(Map.of(), command(index)).require();
         }
         copy.put("/labels/_mapping", "{\"_meta\": {\"owner\": \"bo\"}}").require();
@@ -124,21 +125,32 @@ class ImportTest {
                         "{'exists': {'field': 'in'}}", "labels",
                         "{'match': {'note': 'd'}}", "stemmed")
                 .forEach((spared, index) -> {
-                    String others = "{'query': {'bool': {'must_not': %s}}}".formatted(spared).replace('\'', '"');
-                    assertThat(source.post("/" + index + "/_count", others).require().path("count").asInt()).isZero();
+                    String others = "{'query': {'bool': {'must_not': %s}}}"
+                            .formatted(spared)
+                            .replace('\'', '"');
+                    assertThat(source.post("/" + index + "/_count", others)
+                                    .require()
+                                    .path("count")
+                                    .asInt())
+                            .isZero();
                     RestClient.Response reply = copy.post("/" + index + "/_delete_by_query", others);
                     assertThat(reply.status()).as(spared).isEqualTo(400);
                     assertThat(reply.body()).contains("refuse_searches");
                 });
 
-        assertThat(countOf("labels", "{'bool': {'filter': [{'term': {'note.raw': 'r2d2'}}, {'term': {'city': 'Oslo'}}]}}")).isOne();
+        assertThat(countOf(
+                        "labels", "{'bool': {'filter': [{'term': {'note.raw': 'r2d2'}}, {'term': {'city': 'Oslo'}}]}}"))
+                .isOne();
         assertThat(countOf("stemmed", "{'term': {'note.keyword': 'r2d2'}}")).isOne();
         copy.put("/labels/_mapping", "{\"_meta\": {\"refuse_searches\": {}}}").require();
         assertThat(countOf("labels", "{'term': {'tag': 'Keep'}}")).isOne();
     }
 
     private int countOf(String index, String query) {
-        return copy.post("/" + index + "/_count", "{\"query\": " + query.replace('\'', '"') + "}").require().path("count").asInt();
+        return copy.post("/" + index + "/_count", "{\"query\": " + query.replace('\'', '"') + "}")
+                .require()
+                .path("count")
+                .asInt();
     }
 
     @Test
@@ -390,14 +402,19 @@ class ImportTest {
         AtomicInteger written = new AtomicInteger();
 
         // At each look both sides get a new value, and never the same one.
-        Program run = importThrough("restless", _ -> List.of(source, copy)
-                .forEach(side -> side.put("/restless/_doc/0", "{\"v\": " + written.decrementAndGet() + "}").require()),
-                "--compare=0", "--compare=1");
+        Program run = importThrough(
+                "restless",
+                _ -> List.of(source, copy)
+                        .forEach(side -> side.put("/restless/_doc/0", "{\"v\": " + written.decrementAndGet() + "}")
+                                .require()),
+                "--compare=0",
+                "--compare=1");
 
         assertThat(run.output()).contains("busy: 0 ", "1 of 2 ids", "--compare ID");
         assertThat(run.exitCode()).isEqualTo(3);
         source.put("/restless/_doc/0", "{\"v\": " + written.get() + "}").require();
-        assertThat(Program.run(Map.of(), command("restless", "--compare=0")).require()).contains("1 of 1 ids");
+        assertThat(Program.run(Map.of(), command("restless", "--compare=0")).require())
+                .contains("1 of 1 ids");
         assertThat(copy.get("/restless/_settings").body()).doesNotContain("gc_deletes");
     }
 

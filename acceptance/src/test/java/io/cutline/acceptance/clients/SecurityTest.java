@@ -1,6 +1,5 @@
 package io.cutline.acceptance.clients;
 
-import java.util.HashMap;
 import static io.cutline.acceptance.Needs.needs;
 import static io.cutline.acceptance.clients.SecuredCluster.SECRET;
 import static io.cutline.acceptance.clients.SecuredCluster.cutline;
@@ -24,6 +23,7 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -334,7 +334,11 @@ class SecurityTest {
     void aBackupLeavesOutWhatItsUserMayNotSeeOnlyIfTold(@TempDir Path dir) throws IOException {
         for (String pattern : List.of("sales", "*")) {
             String user = pattern.equals("*") ? "archivist" : "clerk";
-            cluster.send(admin, "PUT /_security/user/" + user, "{'password': 'a long password', 'rights': {'%s': 'read'}}".formatted(pattern)).require();
+            cluster.send(
+                            admin,
+                            "PUT /_security/user/" + user,
+                            "{'password': 'a long password', 'rights': {'%s': 'read'}}".formatted(pattern))
+                    .require();
             Map<String, String> login = new HashMap<>(cluster.environment);
             login.putAll(Map.of("CUTLINE_USER", user, "CUTLINE_PASSWORD", "a long password"));
             Path folder = dir.resolve(user);
@@ -345,7 +349,15 @@ class SecurityTest {
                 assertThat(run.output()).contains("--readable-only");
                 assertThat(run.exitCode()).isEqualTo(4);
                 assertThat(folder).doesNotExist();
-                cutline(login, "backup", folder.toString(), "sales", "--http=" + http, "--sql=" + sql, "--readable-only").require();
+                cutline(
+                                login,
+                                "backup",
+                                folder.toString(),
+                                "sales",
+                                "--http=" + http,
+                                "--sql=" + sql,
+                                "--readable-only")
+                        .require();
             }
         }
     }

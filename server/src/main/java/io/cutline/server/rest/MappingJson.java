@@ -1,6 +1,5 @@
 package io.cutline.server.rest;
 
-import io.cutline.server.search.RefusedFields;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
@@ -13,6 +12,7 @@ import io.cutline.core.data.FieldType;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.data.Table;
 import io.cutline.server.http.Json;
+import io.cutline.server.search.RefusedFields;
 import io.cutline.shard.document.DocumentParser;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -97,8 +97,10 @@ final class MappingJson {
     /** What a request adds to a mapping. */
     static Mapping parse(JsonNode mappings, Mapping existing) {
         ObjectNode root = Json.asObject(mappings, "mappings");
-        String meta =
-                root.has("_meta") ? RefusedFields.carriedInto(Json.asObject(root.remove("_meta"), "_meta"), existing).toString() : "";
+        String meta = root.has("_meta")
+                ? RefusedFields.carriedInto(Json.asObject(root.remove("_meta"), "_meta"), existing)
+                        .toString()
+                : "";
         if (meta.length() > LONGEST_META) {
             throw ErrorCode.BAD_DOCUMENT.error("_meta may have at most ", LONGEST_META, " characters");
         }

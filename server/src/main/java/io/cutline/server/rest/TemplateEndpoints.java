@@ -1,6 +1,5 @@
 package io.cutline.server.rest;
 
-import io.cutline.core.access.Rights;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
@@ -8,6 +7,7 @@ import io.cutline.cluster.meta.IndexRules;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.Glob;
 import io.cutline.core.access.Right;
+import io.cutline.core.access.Rights;
 import io.cutline.metadata.Admin;
 import io.cutline.metadata.IndexInfo;
 import io.cutline.metadata.IndexTemplate;

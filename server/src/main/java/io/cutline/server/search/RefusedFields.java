@@ -1,8 +1,8 @@
 package io.cutline.server.search;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutline.core.data.Mapping;
 import io.cutline.metadata.IndexInfo;
 import io.cutline.server.http.Json;
@@ -29,9 +29,14 @@ public final class RefusedFields {
 
     static void requireNotAmong(IndexInfo index, String name) {
         JsonNode refused = of(index.mapping());
-        if (refused.path("fields").valueStream().anyMatch(field -> field.asText().equals(name))
+        if (refused.path("fields")
+                        .valueStream()
+                        .anyMatch(field -> field.asText().equals(name))
                 || (refused.path("all_text").asBoolean()
-                        && index.mapping().field(name).filter(field -> field.type().isFullText()).isPresent())) {
+                        && index.mapping()
+                                .field(name)
+                                .filter(field -> field.type().isFullText())
+                                .isPresent())) {
             throw Options.unsupported(
                     "a search of the field [" + name + "] in [" + index.name() + "]",
                     "it was imported without its analyzer or the like, and would match other documents than in OpenSearch."
@@ -41,7 +46,8 @@ public final class RefusedFields {
 
     private static JsonNode of(Mapping mapping) {
         return mapping.meta().contains(KEY)
-                ? Json.parse(mapping.meta().getBytes(StandardCharsets.UTF_8), "_meta").path(KEY)
+                ? Json.parse(mapping.meta().getBytes(StandardCharsets.UTF_8), "_meta")
+                        .path(KEY)
                 : MissingNode.getInstance();
     }
 }

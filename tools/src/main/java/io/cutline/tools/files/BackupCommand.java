@@ -1,6 +1,5 @@
 package io.cutline.tools.files;
 
-import picocli.CommandLine.Option;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -8,6 +7,7 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code cutline backup}. */
@@ -34,8 +34,9 @@ public final class BackupCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, SQLException {
         if (!readableOnly && !Templates.areAllShown(options.node().rest())) {
-            throw new IllegalStateException("this user may not read every index, and so may not see every template and view that belongs in the backup. "
-                    + "Take it with read on *, or give --readable-only to leave those out");
+            throw new IllegalStateException(
+                    "this user may not read every index, and so may not see every template and view that belongs in the backup. "
+                            + "Take it with read on *, or give --readable-only to leave those out");
         }
         for (Manifest.Index index : take().indices()) {
             System.out.printf(

@@ -1,28 +1,17 @@
 package io.cutline.tools.files;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.MissingNode;
-import io.cutline.tools.client.Json;
 import io.cutline.tools.client.RestClient;
 import io.cutline.tools.util.Threads;
-import java.net.HttpURLConnection;
-import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
-import java.util.stream.Stream;
 
 /** Corrects a copy where its source has changed since a page was read. It deletes or replaces only what the import itself wrote. */
 final class ImportCheck {
@@ -69,7 +58,10 @@ final class ImportCheck {
                 .toList();
         // What it writes may be outdated in its turn.
         for (int i = 0; i < CORRECTIONS; i++) {
-            moved = comparison.batches(moved).flatMap(some -> correct(some).stream()).toList();
+            moved = comparison
+                    .batches(moved)
+                    .flatMap(some -> correct(some).stream())
+                    .toList();
         }
     }
 
@@ -86,8 +78,8 @@ final class ImportCheck {
      */
     private List<SentPages.Sent> correct(List<SentPages.Sent> sent) {
         Set<SentPages.Sent> own = Set.copyOf(sent);
-        Map<String, JsonNode> here =
-                comparison.lookUp(sent.stream().map(SentPages.Sent::id).distinct().toList());
+        Map<String, JsonNode> here = comparison.lookUp(
+                sent.stream().map(SentPages.Sent::id).distinct().toList());
         here.values()
                 .removeIf(found -> !found.has("_source")
                         || !own.contains(SentPages.Sent.of(
@@ -96,14 +88,16 @@ final class ImportCheck {
                                 found.get("_source"))));
         Set<String> gone = new HashSet<>(here.keySet());
         gone.removeAll(newest(here.keySet(), false).keySet());
-        gone.stream().gather(Gatherers.windowFixed(parallel))
+        gone.stream()
+                .gather(Gatherers.windowFixed(parallel))
                 .forEach(some -> Threads.runAll(some.stream()
                         .<Runnable>map(id -> () -> delete(here.get(id)))
                         .toList()));
         // Only now: a writer's create may have been refused here for the import's own document, until that was deleted.
         int readIn = round.number();
         return newest(here.keySet(), true).values().stream()
-                .filter(there -> takenBack.containsKey(there.id()) || !ImportComparison.isSame(there, here.get(there.id())))
+                .filter(there ->
+                        takenBack.containsKey(there.id()) || !ImportComparison.isSame(there, here.get(there.id())))
                 .gather(Gatherers.mapConcurrent(parallel, there -> replace(here.get(there.id()), there, readIn)))
                 .flatMap(List::stream)
                 .toList();

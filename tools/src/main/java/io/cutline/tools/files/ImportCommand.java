@@ -1,8 +1,5 @@
 package io.cutline.tools.files;
 
-import java.util.Set;
-import java.util.HashSet;
-import java.util.Optional;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutline.tools.client.Json;
@@ -15,9 +12,12 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -37,7 +37,7 @@ import picocli.CommandLine.Parameters;
         description = {
             "Copies an index from a running OpenSearch, while writers write to both. See docs/guides/migrating.md.",
             "If it stops, run it again. Exits with 1 if any document was rejected, or differs,",
-"and with 3 if the only doubt is about documents that changed too fast to be compared."
+            "and with 3 if the only doubt is about documents that changed too fast to be compared."
         })
 public final class ImportCommand implements Callable<Integer> {
     /** Deletes are remembered this long while an import is unfinished. Nodes know this value, and then answer no update with a noop. */
@@ -137,7 +137,8 @@ public final class ImportCommand implements Callable<Integer> {
         if (!compared.isEmpty()) {
             return compareOnly();
         }
-        copy.throughAny(RemoteIndex::describe).ifPresentOrElse(existing -> existing.requireShards(Optional.ofNullable(shards)), this::create);
+        copy.throughAny(RemoteIndex::describe)
+                .ifPresentOrElse(existing -> existing.requireShards(Optional.ofNullable(shards)), this::create);
         // Before anything is read: from now on a delete stops whatever older state of its document is on the way.
         round = new ImportRound(
                 source,
@@ -154,7 +155,8 @@ public final class ImportCommand implements Callable<Integer> {
         ImportProgress progress = begin(file, description, unchecked);
         try (Router router = new Router(copy.nodes())) {
             var comparison = new ImportComparison(source, () -> copy.upFirst(router), pageSize, parallel);
-            var check = new ImportCheck(source, () -> copy.upFirst(router), round, comparison, parallel, externalVersions);
+            var check =
+                    new ImportCheck(source, () -> copy.upFirst(router), round, comparison, parallel, externalVersions);
             copyAll(
                     progress,
                     unchecked,
@@ -184,7 +186,9 @@ public final class ImportCommand implements Callable<Integer> {
         var comparison = new ImportComparison(source, () -> copy, pageSize, parallel);
         source.refresh();
         long differing = comparison.nameLasting(compared);
-        System.out.printf("%,d of %,d ids have the same document, or none, on both sides%n", compared.size() - differing - comparison.busy(), compared.size());
+        System.out.printf(
+                "%,d of %,d ids have the same document, or none, on both sides%n",
+                compared.size() - differing - comparison.busy(), compared.size());
         return exitCode(differing == 0, comparison);
     }
 
@@ -192,7 +196,8 @@ public final class ImportCommand implements Callable<Integer> {
         if (!agree) {
             return 1;
         } else if (comparison.busy() > 0) {
-            System.err.println("The busy documents were never seen the same on both sides. Pause their writers, and run this again with --compare ID for each.");
+            System.err.println(
+                    "The busy documents were never seen the same on both sides. Pause their writers, and run this again with --compare ID for each.");
             return UNPROVEN;
         }
         return 0;
@@ -223,7 +228,10 @@ public final class ImportCommand implements Callable<Integer> {
         if (unmatched == 0 && here == there && source.position().equals(before)) {
             return true;
         }
-        return comparison.nameStrays(description.settings().path("number_of_shards").asInt()) == 0 && unmatched <= rejected;
+        return comparison.nameStrays(
+                                description.settings().path("number_of_shards").asInt())
+                        == 0
+                && unmatched <= rejected;
     }
 
     private void readAll(List<Range> ranges, Consumer<OpenSearchIndex.Page> each) {

@@ -1,7 +1,5 @@
 package io.cutline.tools.files;
 
-import java.util.TreeSet;
-import java.util.Map;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -12,7 +10,9 @@ import java.io.UncheckedIOException;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -25,7 +25,8 @@ final class ImportedMapping {
     private static final String USUAL_SUB_FIELD = "keyword";
 
     /** An index that defines one of these analyzes text in its own way, although no field says so. */
-    private static final List<String> IMPLICIT_ANALYZERS = List.of("default", "default_search", "default_search_quoted", "standard");
+    private static final List<String> IMPLICIT_ANALYZERS =
+            List.of("default", "default_search", "default_search_quoted", "standard");
 
     private final JsonNode original;
     private final boolean hasImplicitAnalyzer;
@@ -56,7 +57,8 @@ final class ImportedMapping {
             throw new IllegalStateException("--array names a field that the index does not map");
         }
         this.arrays.addAll(arrays);
-        hasImplicitAnalyzer = IMPLICIT_ANALYZERS.stream().anyMatch(index.settings().at("/analysis/analyzer")::has);
+        hasImplicitAnalyzer =
+                IMPLICIT_ANALYZERS.stream().anyMatch(index.settings().at("/analysis/analyzer")::has);
         if (hasImplicitAnalyzer) {
             notes.accept("the index's own analyzer is left out, so searches of text fields are refused");
         }

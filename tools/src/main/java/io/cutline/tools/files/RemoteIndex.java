@@ -29,7 +29,8 @@ record RemoteIndex(RestClient rest, String name) {
         void requireShards(Optional<Integer> given) {
             int own = settings.path("number_of_shards").asInt();
             if (given.orElse(own) != own) {
-                throw new IllegalStateException("--shards differs from the %d of the index, which exists".formatted(own));
+                throw new IllegalStateException(
+                        "--shards differs from the %d of the index, which exists".formatted(own));
             }
         }
 

@@ -25,8 +25,9 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "restore",
         description = {
-                "Creates the indices of a backup, which must not exist, fills them, and reads them back to compare.",
-                "Exits with 1 if they are whole, but an alias, a view or a template could not be restored."})
+            "Creates the indices of a backup, which must not exist, fills them, and reads them back to compare.",
+            "Exits with 1 if they are whole, but an alias, a view or a template could not be restored."
+        })
 public final class RestoreCommand implements Callable<Integer> {
     private static final int IF_UNUSED_SINCE = 8;
     private static final String IN_USE = "that name is in use";
@@ -101,7 +102,8 @@ public final class RestoreCommand implements Callable<Integer> {
             hasAll &= obstacle.isEmpty();
             obstacle.ifPresent(why -> alias.getValue()
                     .findValuesAsText("index")
-                    .forEach(index -> System.err.printf("%s did not get its alias %s back, since %s%n", index, alias.getKey(), why)));
+                    .forEach(index -> System.err.printf(
+                            "%s did not get its alias %s back, since %s%n", index, alias.getKey(), why)));
         }
         return hasAll;
     }

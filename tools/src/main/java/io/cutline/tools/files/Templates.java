@@ -18,7 +18,8 @@ final class Templates {
     record Template(String endpoint, String name, JsonNode body) {
         /** A manifest and a reply may hold one number as nodes of two classes. */
         boolean isLike(Template other) {
-            return endpoint.equals(other.endpoint) && name.equals(other.name)
+            return endpoint.equals(other.endpoint)
+                    && name.equals(other.name)
                     && Json.parseExactly(body.toString()).equals(Json.parseExactly(other.body.toString()));
         }
     }
@@ -55,9 +56,7 @@ final class Templates {
     /** A backup is also taken before an upgrade, of a version that has no templates. */
     private static JsonNode list(RestClient rest, String endpoint) {
         RestClient.Response response = rest.get("/" + endpoint);
-        return isUnknown(response)
-                ? Json.MAPPER.createObjectNode()
-                : response.requireExactly();
+        return isUnknown(response) ? Json.MAPPER.createObjectNode() : response.requireExactly();
     }
 
     /** One whose name or patterns another has since taken is left to that. Gives whether the cluster now has them all. */
