@@ -38,7 +38,7 @@ class CatchingPlantedBugsTest {
     }
 
     /**
-     * Shows that the check catches five more bugs. It is off because each needs a race that a run can miss, how often
+     * Shows that the check catches six more bugs. It is off because each needs a race that a run can miss, how often
      * was not measured, and CI must not fail by chance. Turn it on after a change to the check. See
      * journal/bugs/53-ci-checked-less.md.
      */
@@ -48,6 +48,7 @@ class CatchingPlantedBugsTest {
             delimiter = '|',
             value = {
                 "shared-key-counts-once | 1 Exact              | --no-timing --faults kill --rounds 3 --cache off -Dcutline.key_numbers=on",
+                "numbers-at-opening     | 2 Never torn         | --no-timing --faults stutter",
                 "share-held-cut         | 3 Never backwards    | --no-timing --faults pause --beside transactions",
                 "no-failover            | 6 Available          | --faults kill --nodes 5",
                 "trust-any-disk         | 7 No stale voice     | --no-timing --faults stale-wiped-down",

@@ -1,5 +1,6 @@
 package io.cutline.cut;
 
+import io.cutline.cluster.data.ReplyGates;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.metadata.ClusterState;
 import io.cutline.metadata.GroupInfo;
@@ -17,10 +18,12 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -29,14 +32,17 @@ import org.slf4j.LoggerFactory;
 /**
  * Assembles and publishes cuts for one term of the metadata's leader. Runs only on the scheduler's thread.
  *
+ * <p>A round has the gates closed, and its instant is when the replies are in. Then it has them opened, and each leader answers for the
+ * time between the two. So messages place the instant, and clocks only say when to begin and how long to wait.
+ *
  * <p>Rounds overlap, so a slow node makes cuts older and not fewer. Instants only rise: a new assembler starts after
  * every earlier cut was logged, and a deposed one can log no more.
  */
 final class Assembler {
     private static final Logger LOG = LoggerFactory.getLogger(Assembler.class);
 
-    /** Time for probes after the instant. By the beat that publishes the cut, healthy followers have applied what it holds. */
-    private static final long ASK_AFTER_NANOS = Duration.ofMillis(150).toNanos();
+    /** How old a cut is before nodes are told of it. By the beat that does so, healthy followers have applied what it holds. */
+    private static final long SETTLED_NANOS = Duration.ofMillis(150).toNanos();
 
     /**
      * How long cuts wait for a silent group before they leave its index out. An election takes less. A connection that has
@@ -66,6 +72,8 @@ final class Assembler {
 
     private final long term;
     private final Branches branches;
+    private final Bracketing bracketing;
+    private final ReplyGates gates;
     private final Scheduler scheduler;
     private final MetadataView catalog;
     private final MetadataBlob metadataBlob;
@@ -76,14 +84,13 @@ final class Assembler {
 
     private final Set<UUID> vouchedGroups = new HashSet<>();
     private final Set<UUID> unprovenGroups = new LinkedHashSet<>();
-    private final Deque<Round> unasked = new ArrayDeque<>();
+    private final Bracketing.Rounds bracketed = new Bracketing.Rounds();
     private final Deque<Round> rounds = new ArrayDeque<>();
     private Ledger ledger;
     /** A node may come to lead the metadata before its own catalog has caught up with it. */
     private CompletableFuture<ClusterState> catalogCaughtUp;
 
     private final long beganNanos;
-    private long lastInstant;
     private long publishedInstant;
     /** When a round last got an answer that left it whole. */
     private long gotWholeNanos;
@@ -91,10 +98,23 @@ final class Assembler {
     /** Of the metadata when the last cut was logged, or this began. Beside a slow disk, this node's catalog is behind that. */
     private long postedVersion;
 
-    private long ticks;
+    /** How long a round waits for a node that is later than usual. */
+    private long graceNanos;
+
+    private CutCalls.Troubles troubles;
+    private boolean hasBeatSinceTick;
     private boolean posting;
 
-    Assembler(long term, Branches branches, Scheduler scheduler, MetadataView catalog, MetadataBlob metadataBlob) {
+    Assembler(
+            long term,
+            Branches branches,
+            Bracketing bracketing,
+            ReplyGates gates,
+            Scheduler scheduler,
+            MetadataView catalog,
+            MetadataBlob metadataBlob) {
+        this.bracketing = bracketing;
+        this.gates = gates;
         this.term = term;
         this.branches = branches;
         this.scheduler = scheduler;
@@ -104,8 +124,7 @@ final class Assembler {
         this.postedVersion = metadataBlob.stateVersion();
         this.catalogCaughtUp = catalog.sync();
         this.beganNanos = scheduler.nanoTime();
-        this.lastInstant = beganNanos;
-        this.publishedInstant = beganNanos;
+        this.publishedInstant = gates.now();
         this.gotWholeNanos = beganNanos;
     }
 
@@ -114,32 +133,57 @@ final class Assembler {
     }
 
     void tick() {
-        boolean caughtUp = catalogCaughtUp.state() == Future.State.SUCCESS;
         ClusterState state = catalog.state();
         long now = scheduler.nanoTime();
         rounds.removeIf(round -> now - round.instant() > CutCalls.ROUND_LIMIT.toNanos());
-        Timings timings = Timings.of(state);
-        long beatNanos = timings.beat().toNanos();
-        if (ticks++ % timings.beatsPerCut() == 0) {
-            // The instant lies between the replies to this beat and the next beat, so that those two bracket it.
-            lastInstant = Math.max(now + beatNanos * 4 / 5, lastInstant + 1);
-            // Until it has caught up, its version could be below that of an earlier assembler's cuts.
-            unasked.addLast(new Round(lastInstant, Math.max(postedVersion, caughtUp ? state.version() : 0)));
-            agreeOnLosses(state);
-        }
+        agreeOnLosses(state);
+        troubles =
+                new CutCalls.Troubles(silentGroups(state, now), lostEpochs(state), new LinkedHashSet<>(unprovenGroups));
         // A cluster that is forming has enough to do, and no cuts to make.
         List<String> nodes = openIndices(state).isEmpty()
                 ? List.of()
                 : List.copyOf(state.nodes().keySet());
 
-        while (!unasked.isEmpty() && now - unasked.getFirst().instant() >= ASK_AFTER_NANOS) {
-            ask(nodes, unasked.removeFirst());
+        if (gates.areInForce()) {
+            beginRound(nodes, Timings.of(state));
+        } else {
+            for (Round round : bracketed.due(now, Timings.of(state), metadataVersion())) {
+                bracketing.ask(nodes, round.instant(), round.instant(), listenerOf(round));
+            }
+            bracketing.pursue();
+            beat(nodes);
         }
-        branches.beat(
-                nodes,
-                new CutCalls.Troubles(silentGroups(state, now), lostEpochs(state), new LinkedHashSet<>(unprovenGroups)),
-                beatNanos * 7 / 10);
         publishNewest();
+    }
+
+    /** Until it has caught up, its catalog's version could be below that of an earlier assembler's cuts. */
+    private long metadataVersion() {
+        boolean caughtUp = catalogCaughtUp.state() == Future.State.SUCCESS;
+        return Math.max(postedVersion, caughtUp ? catalog.state().version() : 0);
+    }
+
+    private void beginRound(List<String> nodes, Timings timings) {
+        // While rounds wait for a slow node, earlier ones must still get their answers, and their cuts be spread.
+        if (!hasBeatSinceTick) {
+            beat(nodes);
+        }
+        hasBeatSinceTick = false;
+        long grace = Math.clamp(
+                graceNanos, timings.leastGrace().toNanos(), timings.gateLimit().toNanos() * 3 / 4);
+        ReplyGates.Gate gate = new ReplyGates.Gate(term, gates.now());
+        branches.close(nodes, gate, grace).thenAccept(turnout -> {
+            // So about one round in six may miss a leader, where stalls are too common for the least grace.
+            graceNanos = turnout.missedLeader() ? 2 * grace : grace * 7 / 8;
+            long version = metadataVersion();
+            Round round = new Round(gates.now(), version);
+            branches.open(nodes, gate, OptionalLong.of(round.instant()), listenerOf(round));
+            beat(nodes);
+            hasBeatSinceTick = true;
+        });
+    }
+
+    private void beat(List<String> nodes) {
+        branches.beat(nodes, troubles, branches.beatEvery().toNanos() * 7 / 10);
     }
 
     /** A loss that the cuts have shown stops the documents too, and one that a learner has shown stops the cuts. */
@@ -186,10 +230,11 @@ final class Assembler {
         return groupHeardNanos.computeIfAbsent(group, _ -> scheduler.nanoTime() - PATIENCE_NANOS / 2);
     }
 
-    private void ask(List<String> nodes, Round round) {
+    /** Takes a round among those under way, and gives what is to hear its answers. */
+    private Consumer<CutCalls.Answers> listenerOf(Round round) {
         rounds.addLast(round);
         Ledger whenAsked = ledger;
-        branches.ask(nodes, round.instant(), round.instant(), answers -> {
+        return answers -> {
             if (!answers.groups().isEmpty()) {
                 round.add(answers);
                 endEpochsWithLosses(whenAsked, round, answers.groups()::containsKey);
@@ -199,7 +244,7 @@ final class Assembler {
                     heard(round, answers.groups().keySet());
                 }
             }
-        });
+        };
     }
 
     private void heard(Round round, Set<UUID> groups) {
@@ -238,10 +283,8 @@ final class Assembler {
         List<IndexInfo> indices = openIndices(state);
         Predicate<Round> isWhole = isWhole();
         // While rounds do get whole, however late, publishing them sooner would leave a slow index out of every cut.
-        Predicate<Round> isReady = scheduler.nanoTime() - gotWholeNanos < NEXT_WHOLE_WITHIN_NANOS
-                        || rounds.stream().anyMatch(isWhole)
-                ? isWhole
-                : round -> scheduler.nanoTime() - round.instant() > OVERDUE_NANOS;
+        Predicate<Round> isReady =
+                doRoundsGetWhole(isWhole) ? isWhole : round -> scheduler.nanoTime() - round.instant() > OVERDUE_NANOS;
         rounds.reversed().stream()
                 .filter(round -> round.instant() > publishedInstant)
                 .filter(isReady)
@@ -249,6 +292,16 @@ final class Assembler {
                 .findFirst()
                 .or(() -> oldestWithStarved(indices))
                 .ifPresent(round -> publish(round, state));
+    }
+
+    /** A whole round stops counting shortly before it is dropped, which leaves time to log and spread the next cut. */
+    private boolean doRoundsGetWhole(Predicate<Round> isWhole) {
+        long now = scheduler.nanoTime();
+        return now - gotWholeNanos < NEXT_WHOLE_WITHIN_NANOS
+                || rounds.stream()
+                        .filter(round ->
+                                now - round.instant() < CutCalls.ROUND_LIMIT.toNanos() - NEXT_WHOLE_WITHIN_NANOS)
+                        .anyMatch(isWhole);
     }
 
     /** The oldest, so that a slow index can still be in those that follow. And none so young that it may yet be whole in time. */
@@ -306,13 +359,16 @@ final class Assembler {
                             posting = false;
                             if (failure == null) {
                                 postedVersion = version;
-                                branches.publish(
-                                        List.copyOf(catalog.state().nodes().keySet()),
-                                        cut.postedIn(version),
-                                        round.instant());
+                                spreadOnceSettled(cut.postedIn(version), round.instant());
                             }
                         },
                         scheduler);
+    }
+
+    private void spreadOnceSettled(Cut cut, long instant) {
+        scheduler.schedule(
+                Duration.ofNanos(SETTLED_NANOS - Math.min(gates.now() - instant, SETTLED_NANOS)),
+                () -> branches.publish(List.copyOf(catalog.state().nodes().keySet()), cut, instant));
     }
 
     private Ledger pruned(Ledger full) {

@@ -1,5 +1,6 @@
 package io.cutline.cut;
 
+import io.cutline.cluster.data.ReplyGates;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
 import io.cutline.metadata.MetadataView;
@@ -16,17 +17,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
- * One node's dealings with those below it in the tree, be it the assembler or a relay. Questions and cuts go with the next beat, which is
- * also the probe of a clock. Each names the nodes that it is for, so a relay has no state that anyone else relies on. Runs only on the scheduler's thread.
+ * One node's dealings with those below it in the tree, be it the assembler or a relay. Each cut takes two calls. One closes the gates, and
+ * then a beat opens them, asks for the numbers, and brings earlier cuts. Each names the nodes that it is for, so a relay has no state that
+ * anyone else relies on. Runs only on the scheduler's thread.
  *
- * <p>A relay turns a bracket on its own clock into one on each child's, by its own probes. So a leader is asked the same
- * question as if the assembler had probed it, with a wider bracket, and a relay that fails can only lose answers.
+ * <p>A child's reading that came back before one of its parent's is the earlier of the two. So a relay turns its own reading from before
+ * an instant into one of each child's, and a relay that fails can only lose answers.
  */
 final class Branches {
     /** Bounds the children of a node, however many others are late. */
@@ -43,12 +46,19 @@ final class Branches {
     private final PeerHealth health;
     private final MetadataView catalog;
     private final Tree tree;
+    private final ReplyGates gates;
 
     private Timings timings = Timings.DEFAULT;
     private final Map<String, Link> links = new ConcurrentHashMap<>();
-    private final List<Inquiry> inquiries = new ArrayList<>();
 
-    Branches(Transport transport, Scheduler scheduler, PeerHealth health, MetadataView catalog, Tree tree) {
+    Branches(
+            Transport transport,
+            Scheduler scheduler,
+            PeerHealth health,
+            MetadataView catalog,
+            Tree tree,
+            ReplyGates gates) {
+        this.gates = gates;
         this.transport = transport;
         this.scheduler = scheduler;
         this.health = health;
@@ -56,7 +66,17 @@ final class Branches {
         this.tree = tree;
     }
 
-    private List<Tree.Branch> branches(List<String> nodes) {
+    /** Looks again at the cluster's timings, and gives the time between beats. */
+    Duration reviewBeat() {
+        timings = Timings.of(catalog.state());
+        return beatEvery();
+    }
+
+    Duration beatEvery() {
+        return gates.areInForce() ? timings.beat() : Bracketing.beat(timings);
+    }
+
+    List<Tree.Branch> branches(List<String> nodes) {
         return tree.branches(nodes).stream()
                 .flatMap(branch -> routes(branch).stream())
                 .toList();
@@ -112,8 +132,8 @@ final class Branches {
     }
 
     /**
-     * A head cannot relay until it has probed the clocks below it. So one that was passed over starts on those shortly before it
-     * takes its branch back, while its deputy still relays. Otherwise each return would stop cuts for most of a second.
+     * A head cannot pass on a cut without readings from before it, nor close gates in a good order without round trips. So one that was passed
+     * over starts to probe its branch shortly before it takes that back, while its deputy still relays.
      */
     private Map<String, List<String>> belowHeadsFitSoon(List<String> nodes) {
         Map<String, List<String>> below = new HashMap<>();
@@ -168,10 +188,7 @@ final class Branches {
 
     /** Sends each child its beat. Completes when all that are not silent have replied, which they do within about {@code waitNanos}. */
     CompletableFuture<?> beat(List<String> nodes, CutCalls.Troubles troubles, long waitNanos) {
-        timings = Timings.of(catalog.state());
         long now = scheduler.nanoTime();
-        inquiries.removeIf(inquiry -> inquiry.pursue(now));
-
         List<Tree.Branch> branches = branches(nodes);
         List<Link> siblings =
                 branches.stream().map(branch -> link(branch.head())).toList();
@@ -203,7 +220,7 @@ final class Branches {
     }
 
     private Link link(String node) {
-        return links.computeIfAbsent(node, _ -> new Link(scheduler.nanoTime(), () -> timings));
+        return links.computeIfAbsent(node, _ -> new Link(scheduler.nanoTime(), () -> timings, this::beatEvery));
     }
 
     private void forgetUnprobed() {
@@ -217,30 +234,71 @@ final class Branches {
         CutCalls.Beat beat = link.nextBeat(troubles, below, waitNanos, sent);
         return transport.call(node, CutCalls.BEAT, beat, CutCalls.ROUND_LIMIT).thenCompose(echo -> {
             long received = scheduler.nanoTime();
-            return CompletableFuture.runAsync(() -> link.answered(beat, sent, received, echo, bestNanos), scheduler);
+            return CompletableFuture.runAsync(
+                    () -> {
+                        link.readings().add(gates.now(), echo.reading());
+                        link.answered(beat, sent, received, echo, bestNanos);
+                    },
+                    scheduler);
         });
     }
 
-    /** Asks about an instant at which this node's clock read from {@code early} to {@code late}. */
-    void ask(List<String> nodes, long early, long late, Consumer<CutCalls.Answers> answers) {
+    /** Has these nodes close a round's gate, as {@link Closing#of}. */
+    CompletableFuture<CutCalls.Turnout> close(List<String> nodes, ReplyGates.Gate gate, long graceNanos) {
+        List<Closing.Child> children = new ArrayList<>();
         for (Tree.Branch branch : branches(nodes)) {
-            Inquiry.Call call = (bracket, heard) -> link(branch.head())
-                    .ask(new CutCalls.Question(bracket, branch.below()), heard, scheduler.nanoTime());
-            inquiries.add(new Inquiry(early, late, scheduler.nanoTime(), () -> clock(branch), call, answers));
+            Link link = link(branch.head());
+            children.add(new Closing.Child(
+                    link,
+                    link.closings().usualNanos().orElse(link.roundTripNanos()),
+                    !link.isSilent(),
+                    () -> close(branch.head(), link, new CutCalls.Close(gate, branch.below(), graceNanos))));
+        }
+        return Closing.of(children, scheduler, graceNanos);
+    }
+
+    private CompletableFuture<CutCalls.Turnout> close(String node, Link link, CutCalls.Close close) {
+        long sent = gates.now();
+        return transport
+                .call(node, CutCalls.CLOSE, close, CutCalls.ROUND_LIMIT)
+                .whenCompleteAsync(
+                        (closed, failure) -> {
+                            if (failure == null) {
+                                link.closed(sent, gates.now(), closed);
+                            }
+                        },
+                        scheduler)
+                .thenApply(CutCalls.Closed::turnout);
+    }
+
+    /**
+     * Has the next beat open a round's gate, and ask about its instant. That instant must have passed.
+     *
+     * @param before a reading of this node's from before the instant. Without one, no leader below can vouch for it
+     */
+    void open(List<String> nodes, ReplyGates.Gate gate, OptionalLong before, Consumer<CutCalls.Answers> answers) {
+        for (Tree.Branch branch : branches(nodes)) {
+            Optional<CutCalls.Reading> closed =
+                    link(branch.head()).closedAt().lastBefore(before.orElse(Long.MIN_VALUE));
+            ask(branch, CutCalls.Bracket.opening(gate, closed), answers);
         }
     }
 
-    /** This node's clock read {@code beforeNanos} no later than the cut's instant. */
-    void publish(List<String> nodes, Cut cut, long beforeNanos) {
+    void ask(Tree.Branch branch, CutCalls.Bracket bracket, Consumer<CutCalls.Answers> answers) {
+        link(branch.head()).ask(new CutCalls.Question(bracket, branch.below()), answers, scheduler.nanoTime());
+    }
+
+    /** This node's reading {@code before} is no later than the cut's instant. */
+    void publish(List<String> nodes, Cut cut, long before) {
         for (Tree.Branch branch : branches(nodes)) {
-            clock(branch)
-                    .flatMap(clock -> clock.lastBefore(beforeNanos))
-                    .ifPresent(before ->
-                            link(branch.head()).publish(new CutCalls.Publication(cut, before, branch.below())));
+            knownLink(branch.head())
+                    .flatMap(link -> link.readings().lastBefore(before))
+                    .ifPresent(reading ->
+                            link(branch.head()).publish(new CutCalls.Publication(cut, reading, branch.below())));
         }
     }
 
-    private Optional<ClockSamples> clock(Tree.Branch branch) {
-        return Optional.ofNullable(links.get(branch.head())).map(Link::clock);
+    Optional<Link> knownLink(String node) {
+        return Optional.ofNullable(links.get(node));
     }
 }

@@ -12,7 +12,8 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * Recent probes of one node's clock, from which its parent in the tree bounds what that clock read at an instant.
+ * Recent probes of one node's clock, from which its parent in the tree bounds what that clock read at an instant. Only
+ * {@link Bracketing} uses them.
  *
  * <p>The bounds hold if, between the probes on either side of the instant, the two clocks do not part by more than the
  * allowed drift and then come together again. A stall or a jump alone moves them only one way, so it is covered.
@@ -101,13 +102,5 @@ final class ClockSamples {
     private static Optional<Bracket> hull(Bracket a, Bracket b) {
         boolean agree = a.clock() == b.clock() && a.early() <= b.late() && b.early() <= a.late();
         return agree ? Optional.of(a.spanning(b)) : Optional.empty();
-    }
-
-    /** The last reading that came back before the instant. That it is the earlier of the two needs no faith in any clock. */
-    Optional<Reading> lastBefore(long instant) {
-        return samples.reversed().stream()
-                .filter(sample -> sample.received() < instant)
-                .findFirst()
-                .map(Sample::reading);
     }
 }

@@ -1,8 +1,10 @@
 package io.cutline.cut;
 
+import io.cutline.cluster.data.ReplyGates;
 import io.cutline.cluster.data.Timeline;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.wire.Added;
+import io.cutline.core.wire.Since;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,12 +18,38 @@ final class CutCalls {
     static final Duration ROUND_LIMIT = Duration.ofSeconds(4);
 
     static final Rpc<Beat, Echo> BEAT = Rpc.of("cut.beat", Rpc.Lane.CONTROL, Beat.class, Echo.class);
+    static final Rpc<Close, Closed> CLOSE = Rpc.of("cut.close", Rpc.Lane.CONTROL, Close.class, Closed.class);
     static final Rpc<Retain, Rpc.Empty> RETAIN = Rpc.of("cut.retain", Rpc.Lane.WRITE, Retain.class, Rpc.Empty.class);
 
     private CutCalls() {}
 
     /**
-     * All that a node has to say to a child in the tree, and a probe of its clock. The receiver then sends one to its own children, among the
+     * Begins a round. The receiver has the nodes {@code below} it close their gates, and then closes its own.
+     *
+     * @param graceNanos how long it waits for a child that is later than usual
+     */
+    @Since(9)
+    record Close(ReplyGates.Gate gate, List<String> below, long graceNanos) {}
+
+    /** @param reading taken as the gate closed */
+    @Since(9)
+    record Closed(Reading reading, Turnout turnout) {}
+
+    /**
+     * Of a node and all below it.
+     *
+     * @param hasLeader whether any of them leads a group
+     * @param missedLeader whether one that does was waited for in vain
+     */
+    @Since(9)
+    record Turnout(boolean hasLeader, boolean missedLeader) {
+        Turnout and(Turnout other) {
+            return new Turnout(hasLeader || other.hasLeader, missedLeader || other.missedLeader);
+        }
+    }
+
+    /**
+     * All else that a node has to say to a child in the tree. The receiver then sends one to its own children, among the
      * nodes {@code below} it.
      *
      * @param troubles absent from a voter that does not assemble, and only keeps its readings fresh
@@ -41,7 +69,7 @@ final class CutCalls {
      */
     record Echo(Reading reading, long heldNanos, List<Answered> answered) {}
 
-    /** They hold at any instant at which the sender's clock was within the bracket, whoever asked about it. */
+    /** They hold at any instant within the bracket, whoever asked about it. */
     record Answered(Bracket bracket, Answers answers) {}
 
     /**
@@ -59,18 +87,43 @@ final class CutCalls {
     /**
      * @param clock is drawn at random when a process starts, since a restart is a new clock
      * @param onwardNanos from a relay, how long the quickest of its children takes to answer it
+     * @param aheadNanos how far {@link ReplyGates#now} was ahead of the clock
      */
     record Reading(
             long clock,
             long nanos,
-            @Added(tag = 0, skippable = true) long onwardNanos) {
+            @Added(tag = 0, skippable = true) long onwardNanos,
+            @Since(9) @Added(tag = 1, skippable = true) long aheadNanos) {
         Reading(long clock, long nanos) {
-            this(clock, nanos, 0);
+            this(clock, nanos, 0, 0);
+        }
+
+        /** Its place among its node's events, which no fault of the clock can change. */
+        long place() {
+            return nanos + aheadNanos;
         }
     }
 
-    /** At the instant in question, that clock read from {@code early} to {@code late}. */
-    record Bracket(long clock, long early, long late) {
+    /**
+     * The instant in question lies between the readings {@code early} and {@code late} of that clock.
+     *
+     * @param opens the round's gate. The question then left the assembler after the instant, so its arrival takes the place of {@code late}
+     */
+    record Bracket(
+            long clock,
+            long early,
+            long late,
+            @Since(9) @Added(tag = 0) Optional<ReplyGates.Gate> opens) {
+        Bracket(long clock, long early, long late) {
+            this(clock, early, late, Optional.empty());
+        }
+
+        /** For a node that had closed that gate or another at that reading, before the instant. With none, it can only open the gate. */
+        static Bracket opening(ReplyGates.Gate gate, Optional<Reading> closed) {
+            Reading early = closed.orElse(new Reading(0, 0));
+            return new Bracket(early.clock(), early.place(), 0, Optional.of(gate));
+        }
+
         long widthNanos() {
             return late - early;
         }

@@ -2,6 +2,7 @@ package io.cutline.cut;
 
 import io.cutline.cluster.data.LedgerChecks;
 import io.cutline.cluster.data.LocalShards;
+import io.cutline.cluster.data.ReplyGates;
 import io.cutline.cluster.data.Timeline;
 import io.cutline.cluster.data.Timelines;
 import io.cutline.core.rpc.Rpc;
@@ -13,7 +14,6 @@ import io.cutline.metadata.IndexInfo;
 import io.cutline.metadata.MetadataBlob;
 import io.cutline.metadata.MetadataView;
 import io.cutline.metadata.OtherClocks;
-import io.cutline.metadata.Timings;
 import io.cutline.net.health.PeerHealth;
 import io.cutline.net.relay.Tree;
 import java.time.Duration;
@@ -28,6 +28,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
 /** One node's part in cuts. It answers the assembler, is the assembler while it leads the metadata, and serves queries. */
@@ -45,6 +46,8 @@ public final class CutService implements Cuts {
     private final RecentCuts recent;
     private final CutRetention retention;
     private final Branches branches;
+    private final Bracketing bracketing;
+    private final ReplyGates gates;
     private final Echoes echoes;
     private final Arrivals arrivals;
     private final CheckedShards checkedShards;
@@ -82,7 +85,9 @@ public final class CutService implements Cuts {
         this.board = new CutBoard(scheduler, catalog);
         this.recent = new RecentCuts(transport, scheduler, catalog, board, tree);
         this.retention = new CutRetention(transport, scheduler, catalog, shards, board, recent, tree);
-        this.branches = new Branches(transport, scheduler, health, catalog, tree);
+        this.gates = timelines.gates();
+        this.branches = new Branches(transport, scheduler, health, catalog, tree, gates);
+        this.bracketing = new Bracketing(branches, scheduler);
         this.echoes = new Echoes(scheduler);
         this.arrivals = new Arrivals(transport, scheduler, catalog, board, tree);
         this.checkedShards = new CheckedShards(shards, catalog, board);
@@ -96,17 +101,8 @@ public final class CutService implements Cuts {
 
     /** Runs until the scheduler stops. */
     public void start() {
-        transport.serve(CutCalls.BEAT, (parent, beat) -> {
-            long arrivedNanos = scheduler.nanoTime();
-            return CompletableFuture.completedFuture(beat)
-                    .thenComposeAsync(_ -> hear(parent, beat), scheduler)
-                    .thenApply(answered -> {
-                        long onwardNanos = branches.onwardNanos(beat.below());
-                        long now = scheduler.nanoTime();
-                        return new CutCalls.Echo(
-                                new CutCalls.Reading(clock, now, onwardNanos), now - arrivedNanos, answered);
-                    });
-        });
+        transport.serve(CutCalls.CLOSE, (_, close) -> close(close));
+        transport.serve(CutCalls.BEAT, this::echo);
         transport.serve(CutCalls.RETAIN, (from, retain) -> {
             scheduler.execute(() -> retention.hear(from, retain));
             return DONE;
@@ -114,7 +110,7 @@ public final class CutService implements Cuts {
 
         arrivals.serve();
         recent.serve();
-        scheduler.repeat(() -> Timings.of(catalog.state()).beat(), this::tick);
+        scheduler.repeat(branches::reviewBeat, this::tick);
         scheduler.repeat(STAND_BY_EVERY, this::standBy);
         scheduler.repeat(CutRetention.RENEW_EVERY, retention::renew);
         scheduler.repeat(CheckedShards.REVIEW_EVERY, checkedShards::review);
@@ -131,7 +127,8 @@ public final class CutService implements Cuts {
         if (leading.isEmpty()) {
             assembler = Optional.empty();
         } else if (assembler.isEmpty() || assembler.get().term() != leading.getAsLong()) {
-            assembler = Optional.of(new Assembler(leading.getAsLong(), branches, scheduler, catalog, metadataBlob));
+            assembler = Optional.of(
+                    new Assembler(leading.getAsLong(), branches, bracketing, gates, scheduler, catalog, metadataBlob));
         }
         assembler.ifPresent(Assembler::tick);
     }
@@ -145,7 +142,35 @@ public final class CutService implements Cuts {
         }
     }
 
-    private CompletableFuture<List<CutCalls.Answered>> hear(String parent, CutCalls.Beat beat) {
+    /** A leaf replies on the caller's thread, since every gate that has closed waits for it. */
+    private CompletableFuture<CutCalls.Closed> close(CutCalls.Close close) {
+        CompletableFuture<CutCalls.Turnout> below = close.below().isEmpty()
+                ? CompletableFuture.completedFuture(new CutCalls.Turnout(false, false))
+                : DONE.thenComposeAsync(
+                        _ -> branches.close(close.below(), close.gate(), close.graceNanos()), scheduler);
+        return below.thenApply(turnout -> new CutCalls.Closed(
+                reading(0, () -> gates.close(close.gate())),
+                turnout.and(new CutCalls.Turnout(gates.hasLeader(), false))));
+    }
+
+    private CutCalls.Reading reading(long onwardNanos, LongSupplier place) {
+        long nanos = scheduler.nanoTime();
+        return new CutCalls.Reading(clock, nanos, onwardNanos, place.getAsLong() - nanos);
+    }
+
+    private CompletableFuture<CutCalls.Echo> echo(String parent, CutCalls.Beat beat) {
+        long arrivedNanos = scheduler.nanoTime();
+        // Before any gate opens, so that the replies which it releases come after every instant in question.
+        long arrived = gates.now();
+        beat.questions().forEach(question -> question.bracket().opens().ifPresent(gates::open));
+        return DONE.thenComposeAsync(_ -> hear(parent, beat, arrived), scheduler)
+                .thenApply(answered -> {
+                    CutCalls.Reading reading = reading(branches.onwardNanos(beat.below()), gates::now);
+                    return new CutCalls.Echo(reading, reading.nanos() - arrivedNanos, answered);
+                });
+    }
+
+    private CompletableFuture<List<CutCalls.Answered>> hear(String parent, CutCalls.Beat beat, long arrived) {
         if (beat.troubles().isEmpty()) {
             return CompletableFuture.completedFuture(List.of());
         }
@@ -156,12 +181,16 @@ public final class CutService implements Cuts {
                 .filter(each -> each.before().clock() == clock)
                 .toList();
         publications.forEach(
-                each -> branches.publish(each.below(), each.cut(), each.before().nanos()));
-        beat.questions().stream()
-                .filter(question -> question.bracket().clock() == clock)
-                .forEach(question -> ask(parent, question));
+                each -> branches.publish(each.below(), each.cut(), each.before().place()));
+        beat.questions().forEach(question -> passOn(parent, question));
+        bracketing.pursue();
+        // The gates below stay closed until this has gone.
         CompletableFuture<?> replies =
                 beat.below().isEmpty() ? DONE : branches.beat(beat.below(), troubles, beat.waitNanos() * 3 / 4);
+        beat.questions().stream()
+                .map(CutCalls.Question::bracket)
+                .filter(bracket -> bracket.clock() == clock)
+                .forEach(bracket -> askLeaders(parent, bracket, arrived));
         publications.forEach(
                 each -> accept(new DatedCut(each.cut(), each.before().nanos())));
         return echoes.collect(parent, replies, Duration.ofNanos(beat.waitNanos()));
@@ -173,29 +202,42 @@ public final class CutService implements Cuts {
         board.add(dated);
     }
 
-    private void ask(String parent, CutCalls.Question question) {
+    /** A reading of an earlier process on this node says nothing of the instant, but the gates below must open all the same. */
+    private void passOn(String parent, CutCalls.Question question) {
         CutCalls.Bracket bracket = question.bracket();
         Consumer<CutCalls.Answers> upward = answers -> echoes.add(parent, bracket, answers);
-        echoes.await(parent, answer(bracket).thenAcceptAsync(upward, scheduler));
-        branches.ask(question.below(), bracket.early(), bracket.late(), upward);
+        boolean isOwn = bracket.clock() == clock;
+        if (bracket.opens().isPresent()) {
+            OptionalLong before = isOwn ? OptionalLong.of(bracket.early()) : OptionalLong.empty();
+            branches.open(question.below(), bracket.opens().get(), before, upward);
+        } else if (isOwn) {
+            bracketing.ask(question.below(), bracket.early(), bracket.late(), upward);
+        }
     }
 
-    private CompletableFuture<CutCalls.Answers> answer(CutCalls.Bracket bracket) {
+    private void askLeaders(String parent, CutCalls.Bracket bracket, long arrived) {
+        long late = bracket.opens().isPresent() ? arrived : bracket.late();
+        gates.noteWidth(late - bracket.early());
+        echoes.await(
+                parent,
+                answer(bracket.early(), late)
+                        .thenAcceptAsync(answers -> echoes.add(parent, bracket, answers), scheduler));
+    }
+
+    private CompletableFuture<CutCalls.Answers> answer(long early, long late) {
         Map<UUID, Cut.Numbers> vouched = Collections.synchronizedMap(new LinkedHashMap<>());
         Map<UUID, Cut.Numbers> newest = Collections.synchronizedMap(new LinkedHashMap<>());
         Map<UUID, Timeline.Origin> origins = Collections.synchronizedMap(new LinkedHashMap<>());
         List<CompletableFuture<Void>> groups = new ArrayList<>();
-        if (bracket.clock() == clock) {
-            for (IndexInfo index : catalog.state().indices().values()) {
-                for (GroupInfo group : index.groupsOn(transport.self())) {
-                    groups.add(timelines
-                            .committedAt(group.id(), bracket.early(), bracket.late())
-                            .thenAccept(answer -> answer.ifPresent(numbers -> {
-                                vouched.put(group.id(), new Cut.Numbers(index.epoch(), numbers.seqNos()));
-                                newest.put(group.id(), new Cut.Numbers(index.epoch(), numbers.newest()));
-                                origins.put(group.id(), toTell(group, numbers.origin()));
-                            })));
-                }
+        for (IndexInfo index : catalog.state().indices().values()) {
+            for (GroupInfo group : index.groupsOn(transport.self())) {
+                groups.add(timelines
+                        .committedAt(group.id(), early, late)
+                        .thenAccept(answer -> answer.ifPresent(numbers -> {
+                            vouched.put(group.id(), new Cut.Numbers(index.epoch(), numbers.seqNos()));
+                            newest.put(group.id(), new Cut.Numbers(index.epoch(), numbers.newest()));
+                            origins.put(group.id(), toTell(group, numbers.origin()));
+                        })));
             }
         }
         // A group that fails is left out, like one that refuses.

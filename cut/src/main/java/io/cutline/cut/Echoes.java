@@ -39,7 +39,7 @@ final class Echoes {
         return outbox;
     }
 
-    /** They must hold for any instant at which this node's clock was within the bracket. */
+    /** They must hold for any instant within the bracket. */
     void add(String parent, Bracket bracket, Answers answers) {
         if (!answers.groups().isEmpty()) {
             outbox(parent)

@@ -8,7 +8,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
- * A question to one branch about one instant, until its head's clock is bracketed. Runs only on the scheduler's thread.
+ * A question to one branch about one instant, until its head's clock is bracketed. Only {@link Bracketing} makes any. Runs only on the scheduler's thread.
  *
  * <p>For a distant head that takes a round trip, so it is asked about a forecast meanwhile. What a leader vouches for holds at any
  * instant in its bracket. So those answers count once the forecast is found to contain the true bracket, and otherwise never.

@@ -11,7 +11,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/** What a node knows of one child in the tree: its clock, how promptly it gives readings of that, and what the next beat is to tell it. */
+/** What a node knows of one child in the tree: its readings, how promptly it gives them, and what the next beat is to tell it. */
 final class Link {
     private static final Duration LATE_AFTER = Duration.ofMillis(500);
     private static final int FEWEST_LATE_PROBES = 4;
@@ -24,7 +24,16 @@ final class Link {
     private record Asked(CutCalls.Bracket bracket, Consumer<CutCalls.Answers> listener, long atNanos) {}
 
     private final ClockSamples clock = new ClockSamples();
+
+    /** From all its replies. They date cuts. */
+    private final Readings readings = new Readings();
+
+    /** Those at which it closed a gate. */
+    private final Readings closedAt = new Readings();
+
+    private final ClosingRecord closings = new ClosingRecord();
     private final Supplier<Timings> timings;
+    private final Supplier<Duration> beat;
     private final List<CutCalls.Question> questions = new ArrayList<>();
     private final List<CutCalls.Publication> publications = new ArrayList<>();
     private final Deque<Asked> asked = new ArrayDeque<>();
@@ -39,7 +48,8 @@ final class Link {
     private int readingsCutOff;
     private long passedOverUntilNanos;
 
-    Link(long nowNanos, Supplier<Timings> timings) {
+    Link(long nowNanos, Supplier<Timings> timings, Supplier<Duration> beat) {
+        this.beat = beat;
         this.timings = timings;
         probedNanos = nowNanos;
         passedOverUntilNanos = nowNanos;
@@ -47,6 +57,24 @@ final class Link {
 
     ClockSamples clock() {
         return clock;
+    }
+
+    Readings readings() {
+        return readings;
+    }
+
+    Readings closedAt() {
+        return closedAt;
+    }
+
+    ClosingRecord closings() {
+        return closings;
+    }
+
+    void closed(long sentPlace, long receivedPlace, CutCalls.Closed closed) {
+        readings.add(receivedPlace, closed.reading());
+        closedAt.add(receivedPlace, closed.reading());
+        closings.noteClosed(receivedPlace - sentPlace, closed.turnout());
     }
 
     long probedNanos() {
@@ -73,8 +101,8 @@ final class Link {
 
     /** Counted in probes and not in time, so that a pause of this node is not blamed on its children. */
     private int lateProbes() {
-        return (int) Math.max(
-                FEWEST_LATE_PROBES, LATE_AFTER.toNanos() / timings.get().beat().toNanos());
+        return (int)
+                Math.max(FEWEST_LATE_PROBES, LATE_AFTER.toNanos() / beat.get().toNanos());
     }
 
     void ask(CutCalls.Question question, Consumer<CutCalls.Answers> listener, long nowNanos) {
@@ -90,29 +118,31 @@ final class Link {
     }
 
     CutCalls.Beat nextBeat(Optional<CutCalls.Troubles> troubles, List<String> below, long waitNanos, long nowNanos) {
-        probing(waitNanos, nowNanos);
-        var beat = new CutCalls.Beat(troubles, below, List.copyOf(questions), List.copyOf(publications), waitNanos);
+        // The rounds that one node has held up end together, and their beats say no more than one.
+        if (probesSinceAnswer == 0 || nowNanos - probedNanos >= beat.get().toNanos() / 2) {
+            probing(waitNanos, nowNanos);
+        }
+        var next = new CutCalls.Beat(troubles, below, List.copyOf(questions), List.copyOf(publications), waitNanos);
         questions.clear();
         publications.clear();
-        return beat;
+        return next;
     }
 
     private void probing(long waitNanos, long nowNanos) {
         if (isStale(nowNanos)) {
             probesSinceAnswer = 0;
         }
-        lagNanos = Math.max(
-                lagNanos(nowNanos), probesSinceAnswer++ * timings.get().beat().toNanos() - waitNanos);
+        lagNanos = Math.max(lagNanos(nowNanos), probesSinceAnswer++ * beat.get().toNanos() - waitNanos);
         silent = probesSinceAnswer > lateProbes();
         probedNanos = nowNanos;
         probesSincePrompt = Math.min(probesSincePrompt + 1, lateProbes());
     }
 
     /** A slow head widens the brackets of all below it, so it counts as silent unless its siblings are as slow. */
-    void answered(CutCalls.Beat beat, long sentNanos, long receivedNanos, CutCalls.Echo echo, long siblingsBestNanos) {
+    void answered(CutCalls.Beat sent, long sentNanos, long receivedNanos, CutCalls.Echo echo, long siblingsBestNanos) {
         CutCalls.Reading reading = echo.reading();
         clock.add(sentNanos, receivedNanos, reading, echo.heldNanos());
-        roundTripNanos = Math.max(0, receivedNanos - sentNanos - Math.min(echo.heldNanos(), beat.waitNanos()));
+        roundTripNanos = Math.max(0, receivedNanos - sentNanos - Math.min(echo.heldNanos(), sent.waitNanos()));
         lagNanos = roundTripNanos;
         probesSinceAnswer = 0;
         if (keepsUpWith(siblingsBestNanos)) {

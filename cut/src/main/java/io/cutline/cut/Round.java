@@ -29,7 +29,7 @@ final class Round {
         return metadataVersion;
     }
 
-    /** By the assembler's clock. */
+    /** A reading of the assembler's. */
     long instant() {
         return instant;
     }

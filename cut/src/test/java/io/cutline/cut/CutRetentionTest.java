@@ -54,10 +54,16 @@ class CutRetentionTest {
                 return room;
             }
         });
-        world.every(Duration.ofSeconds(1), () -> world.write(group));
+        writeEachSecond();
         world.sim.run(Duration.ofSeconds(10));
         lease = world.cuts(HOLDER).acquire(world.wanted(false, "b")).join();
         held = lease.cut().seqNos(b)[0];
+    }
+
+    /** Evenly, since stories turn a number of rows into a time. */
+    private void writeEachSecond() {
+        world.write(group);
+        world.sim.after(Duration.ofSeconds(1), this::writeEachSecond);
     }
 
     private void assertKeptFor(int seconds) {

@@ -2,6 +2,7 @@ package io.cutline.cut;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutline.core.wire.WireLevel;
 import io.cutline.metadata.CutIds;
 import io.cutline.simulation.ModelLog;
 import io.cutline.simulation.Seeds;
@@ -50,6 +51,33 @@ class CutSimulationTest {
                         .isEmpty());
     }
 
+    /** The same stories tear brackets that are worked out from clocks, which shows that they are hard enough. */
+    @Test
+    void norIsAnyWhateverTheClocksDo() {
+        for (CutWorld.Shape shape : SHAPES) {
+            Seeds.run(
+                    100,
+                    500,
+                    seed -> assertThat(new Story(seed, CutWorld.Bug.NONE, shape).runWithWildClocks())
+                            .isEmpty());
+        }
+        long caught =
+                caught(seed -> new Story(seed, CutWorld.Bug.NONE, CutWorld.Shape.FLAT, 8).runWithWildClocks(), "torn");
+        System.out.println("Wild clocks tore " + caught + " of 100 seeds at wire level 8");
+        assertThat(caught).isGreaterThanOrEqualTo(3);
+    }
+
+    @Test
+    void norIsAnyBeforeOrAsTheUpgradeIsFinished() {
+        for (CutWorld.Shape shape : List.of(CutWorld.Shape.FLAT, CutWorld.Shape.DEEP, CutWorld.Shape.SMALL)) {
+            Seeds.run(
+                    20,
+                    100,
+                    seed -> assertThat(new Story(seed, CutWorld.Bug.NONE, shape, 8).runThroughAnUpgrade())
+                            .isEmpty());
+        }
+    }
+
     @Test
     void norIsAnyWhileOnlyADeposedLeaderIsHeard() {
         for (CutWorld.Shape shape : SHAPES) {
@@ -96,7 +124,8 @@ class CutSimulationTest {
     /** The least counts are well under today's. They are there to show when the stories have gone blind. */
     @ParameterizedTest
     @CsvSource({
-        "NO_REFUSAL_CHECK,torn,10",
+        "NO_REFUSAL_CHECK,torn,30",
+        "NUMBERS_AT_OPENING,torn,20",
         "NO_LEADERSHIP_CHECK,torn,30",
         "NEWEST_READERS,torn,80",
         "LEDGER_FORGOTTEN,backwards,70"
@@ -122,12 +151,17 @@ class CutSimulationTest {
         private final CutWorld world;
         private final Simulation sim;
         private final CutJudge judge;
-        private final boolean clockFault;
+        private boolean clockFault;
+        private boolean clocksGoBack;
         private boolean stormy = true;
         private long newestGiven;
 
         Story(long seed, CutWorld.Bug bug, CutWorld.Shape shape) {
-            world = new CutWorld(seed, bug, shape);
+            this(seed, bug, shape, WireLevel.NEWEST);
+        }
+
+        Story(long seed, CutWorld.Bug bug, CutWorld.Shape shape, int level) {
+            world = new CutWorld(seed, bug, shape, level);
             sim = world.sim;
             judge = new CutJudge(world);
             clockFault = sim.random().nextBoolean();
@@ -143,6 +177,58 @@ class CutSimulationTest {
             }
             sim.run(FAULTY);
             return recover();
+        }
+
+        /** Every clock stalls, races and jumps all the time, with faults that cancel among them. Leads are handed over too. */
+        List<String> runWithWildClocks() {
+            clockFault = true;
+            clocksGoBack = sim.random().nextInt(4) == 0;
+            world.gateTimersErr = sim.random().nextBoolean();
+            world.every(upTo(Duration.ofMillis(200)).plusMillis(5), () -> {
+                if (stormy) {
+                    upsetWildly(world.node(world.pick(world.nodes)).clock());
+                }
+            });
+            return runWithHandOvers();
+        }
+
+        private void upsetWildly(SimClock clock) {
+            Duration amount =
+                    upTo(world.pick(List.of(Duration.ofMillis(3), Duration.ofMillis(45), Duration.ofMillis(300))));
+            switch (sim.random().nextInt(clocksGoBack ? 6 : 5)) {
+                case 0 -> {
+                    clock.runAt(world.pick(List.of(0.0, 0.2, 0.99, 5.0)));
+                    sim.after(amount.multipliedBy(5), () -> clock.runAt(1));
+                }
+                case 1 -> clock.jump(amount);
+                case 2, 3 -> {
+                    clock.runAt(0);
+                    sim.after(amount, () -> {
+                        clock.runAt(1);
+                        clock.jump(amount);
+                    });
+                }
+                case 4 -> {
+                    clock.jump(amount);
+                    clock.runAt(0);
+                    sim.after(amount, () -> clock.runAt(1));
+                }
+                default -> {
+                    clock.jump(amount.negated());
+                    sim.after(amount, () -> clock.jump(amount));
+                }
+            }
+        }
+
+        /** Each node hears of the new level at a time of its own. */
+        List<String> runThroughAnUpgrade() {
+            Duration finished = upTo(FAULTY.minusSeconds(2));
+            for (String node : world.nodes) {
+                sim.after(
+                        finished.plus(upTo(Duration.ofSeconds(1))),
+                        () -> world.levels.get(node).raiseTo(9));
+            }
+            return run();
         }
 
         List<String> runWithHandOvers() {
@@ -233,9 +319,10 @@ class CutSimulationTest {
                         .acquire(world.wanted(
                                 latest, world.pick(List.of("a", "b", "a b")).split(" ")))
                         .thenAccept(lease -> {
-                            // A stalled clock understates an age. It cannot fool latest, which compares two readings.
+                            // A stalled clock understates an age. It cannot fool latest, which compares two readings,
+                            // unless it goes back, as no kernel lets it.
                             long byAge = clockFault ? Long.MIN_VALUE : sim.nowNanos() - lease.ageMillis() * 1_000_200;
-                            judge.saw(lease.cut(), latest ? Math.max(beganNanos, byAge) : byAge);
+                            judge.saw(lease.cut(), latest && !clocksGoBack ? Math.max(beganNanos, byAge) : byAge);
                             lease.close();
                         });
             }
@@ -290,6 +377,7 @@ class CutSimulationTest {
 
         private void calm() {
             stormy = false;
+            world.gateTimersErr = false;
             sim.network().heal();
             world.nodes.forEach(name -> world.node(name).resume());
             world.nodes.forEach(this::restartIfDown);

@@ -2,10 +2,13 @@ package io.cutline.cut;
 
 import io.cutline.cluster.data.LocalShards;
 import io.cutline.cluster.data.LogLineage;
+import io.cutline.cluster.data.ReplyGates;
 import io.cutline.cluster.data.Timeline;
 import io.cutline.cluster.data.Timelines;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Mapping;
+import io.cutline.core.rpc.Scheduler;
+import io.cutline.core.wire.WireLevel;
 import io.cutline.metadata.ClusterState;
 import io.cutline.metadata.GroupInfo;
 import io.cutline.metadata.IndexInfo;
@@ -69,6 +72,8 @@ final class CutWorld {
     enum Bug {
         NONE,
         NO_REFUSAL_CHECK,
+        /** A leader gives what it has when it is asked, and not what it had when its gate closed. */
+        NUMBERS_AT_OPENING,
         NO_LEADERSHIP_CHECK,
         NO_VACANCY_CHECK,
         NEWEST_READERS,
@@ -123,7 +128,17 @@ final class CutWorld {
     private final Map<String, CutService> services = new HashMap<>();
     private final Map<String, Map<UUID, Replica>> replicas = new HashMap<>();
 
+    /** By node, the wire level in force there. */
+    final Map<String, WireLevel> levels = new HashMap<>();
+
+    /** Whether the gates' own timers fire at any time, as they may on a faulty clock. */
+    boolean gateTimersErr;
+
     CutWorld(long seed, Bug bug, Shape shape) {
+        this(seed, bug, shape, WireLevel.NEWEST);
+    }
+
+    CutWorld(long seed, Bug bug, Shape shape, int level) {
         this.sim = new Simulation(seed);
         this.bug = bug;
         this.tree = shape.tree();
@@ -142,6 +157,7 @@ final class CutWorld {
         if (Timings.of(state).areSparing()) {
             state = state.withVoters(new GroupInfo(new UUID(0, 0), 0, 0, metadata.members(), metadata.members()));
         }
+        nodes.forEach(name -> levels.put(name, new WireLevel(level, WireLevel.NEWEST)));
         nodes.forEach(this::start);
         logs().forEach(log ->
                 log.elect(log.members().get(0), log.members().get(log.members().size() / 2)));
@@ -177,11 +193,12 @@ final class CutWorld {
     void start(String name) {
         SimNode node = sim.start(name);
         node.clock().runAt(1 + sim.random().nextDouble(-90e-6, 90e-6));
+        ReplyGates gates = new ReplyGates(withErringTimers(node), () -> Timings.of(state), levels.get(name));
         Map<UUID, Replica> local = new HashMap<>();
         for (Group group : groups.stream()
                 .filter(each -> each.log().members().contains(name))
                 .toList()) {
-            Timeline timeline = new Timeline(node, () -> Timings.of(state));
+            Timeline timeline = new Timeline(gates);
             List<Timeline.Note> notes = new ArrayList<>();
             AtomicReference<LogLineage> lineage =
                     new AtomicReference<>(LogLineage.unknownThrough(Machine.Position.NONE));
@@ -205,7 +222,7 @@ final class CutWorld {
                 health,
                 catalog(name),
                 metadataBlob(metadataReplica),
-                delayed(timelines(local)),
+                timelines(gates, local),
                 shardsOf(name),
                 sim.random(),
                 tree);
@@ -241,29 +258,57 @@ final class CutWorld {
         return !node(from).hasCrashed() && !sim.network().isBlocked(from, to);
     }
 
-    private Timelines delayed(Timelines prompt) {
-        return (group, early, late) -> {
-            CompletableFuture<Void> due = new CompletableFuture<>();
-            Optional.ofNullable(answerDelays.get(group))
-                    .ifPresentOrElse(delay -> sim.after(delay, () -> due.complete(null)), () -> due.complete(null));
-            return prompt.committedAt(group, early, late).thenCombine(due, (answer, _) -> answer);
+    private Scheduler withErringTimers(SimNode node) {
+        return new Scheduler() {
+            @Override
+            public long nanoTime() {
+                return node.nanoTime();
+            }
+
+            @Override
+            public Timer schedule(Duration delay, Runnable task) {
+                return node.schedule(
+                        gateTimersErr
+                                ? Duration.ofNanos(
+                                        (long) Math.pow(10, sim.random().nextDouble(4, 9)))
+                                : delay,
+                        task);
+            }
+
+            @Override
+            public void execute(Runnable task) {
+                node.execute(task);
+            }
         };
     }
 
-    private Timelines timelines(Map<UUID, Replica> local) {
-        Timelines honest = (group, early, late) -> local.containsKey(group) && !declining.contains(group)
-                ? local.get(group)
-                        .timeline()
-                        .committedAt(new Led(local.get(group).raft(), bug), early, late)
-                : CompletableFuture.completedFuture(Optional.empty());
+    private Timelines timelines(ReplyGates gates, Map<UUID, Replica> local) {
+        return new Timelines() {
+            @Override
+            public ReplyGates gates() {
+                return gates;
+            }
+
+            @Override
+            public CompletableFuture<Optional<Timeline.Vouched>> committedAt(UUID group, long early, long late) {
+                CompletableFuture<Void> due = new CompletableFuture<>();
+                Optional.ofNullable(answerDelays.get(group))
+                        .ifPresentOrElse(delay -> sim.after(delay, () -> due.complete(null)), () -> due.complete(null));
+                return local.containsKey(group) && !declining.contains(group)
+                        ? vouch(local.get(group), group, early, late).thenCombine(due, (answer, _) -> answer)
+                        : due.thenApply(_ -> Optional.empty());
+            }
+        };
+    }
+
+    private CompletableFuture<Optional<Timeline.Vouched>> vouch(Replica replica, UUID group, long early, long late) {
+        Led led = new Led(replica.raft(), bug);
+        long refreshed = early - Math.floorMod(early + group.getLeastSignificantBits(), 1_000_000_000L);
         return switch (bug) {
-            case NO_REFUSAL_CHECK -> (group, early, _) -> honest.committedAt(group, early, early - 1);
-            case NEWEST_READERS ->
-                (group, early, _) -> {
-                    long refreshed = early - Math.floorMod(early + group.getLeastSignificantBits(), 1_000_000_000L);
-                    return honest.committedAt(group, refreshed, refreshed);
-                };
-            default -> honest;
+            case NO_REFUSAL_CHECK -> replica.timeline().committedAt(led, early, early - 1);
+            case NUMBERS_AT_OPENING -> replica.timeline().committedAt(led, late, late);
+            case NEWEST_READERS -> replica.timeline().committedAt(led, refreshed, refreshed);
+            default -> replica.timeline().committedAt(led, early, late);
         };
     }
 

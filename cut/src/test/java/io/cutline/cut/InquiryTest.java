@@ -83,7 +83,7 @@ class InquiryTest {
                     this::ask,
                     answer -> counted.add(questions.get(answer)));
             while (!inquiry.pursue(sim.nowNanos())) {
-                probeFor(Timings.DEFAULT.beat());
+                probeFor(Bracketing.beat(Timings.DEFAULT));
             }
             sim.run(CutCalls.ROUND_LIMIT);
 
@@ -91,7 +91,7 @@ class InquiryTest {
         }
 
         private void probeFor(Duration time) {
-            for (long tick = 0; tick < time.dividedBy(Timings.DEFAULT.beat()); tick++) {
+            for (long tick = 0; tick < time.dividedBy(Bracketing.beat(Timings.DEFAULT)); tick++) {
                 long sent = sim.nowNanos();
                 sim.after(there.plus(upTo(5)), () -> {
                     long arrived = clock.nanoTime();
@@ -102,7 +102,7 @@ class InquiryTest {
                                 () -> samples.add(sent, sim.nowNanos(), reading, reading.nanos() - arrived));
                     });
                 });
-                sim.run(Timings.DEFAULT.beat());
+                sim.run(Bracketing.beat(Timings.DEFAULT));
             }
         }
 

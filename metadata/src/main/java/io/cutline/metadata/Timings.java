@@ -35,13 +35,9 @@ public enum Timings {
         return this == SMALL_NODES;
     }
 
-    /** Between a node's messages to each child in the cuts' tree. */
+    /** Between cuts. For each, a node calls its children in the cuts' tree twice. */
     public Duration beat() {
-        return millis(50, 200);
-    }
-
-    public int beatsPerCut() {
-        return this == DEFAULT ? 2 : 1;
+        return millis(100, 400);
     }
 
     /** A round trip that is longer than another by no more than this says nothing against a relay of cuts. */
@@ -49,9 +45,14 @@ public enum Timings {
         return millis(20, 60);
     }
 
-    /** A cut needs every group's word. So where there are hundreds, on busy cores, each must refuse very rarely. */
-    public Duration leastHold() {
-        return millis(10, 50);
+    /** The least that a round waits for a node that is later than usual. A cut needs every leader, so among hundreds it must wait longer. */
+    public Duration leastGrace() {
+        return millis(10, 100);
+    }
+
+    /** When a gate opens by itself, unless its node is known to be far away. It is the most that an assembler's failure costs a write. */
+    public Duration gateLimit() {
+        return millis(200, 400);
     }
 
     /** Between a group's log entries, once writers overlap. It is under a heartbeat, so entries take the place of those. */

@@ -1,7 +1,9 @@
 package io.cutline.cut;
 
+import io.cutline.cluster.data.ReplyGates;
 import io.cutline.planted.StandIn;
-import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** A cut is made every two seconds: only one round in twenty is begun. */
@@ -10,10 +12,9 @@ public final class RareCuts {
 
     private RareCuts() {}
 
-    @StandIn(in = Assembler.class, method = "tick")
-    static void addLast(Deque<Object> unasked, Object round) {
-        if (ROUNDS.getAndIncrement() % 20 == 0) {
-            unasked.addLast(round);
-        }
+    @StandIn(in = Assembler.class)
+    static CompletableFuture<CutCalls.Turnout> close(
+            Branches branches, List<String> nodes, ReplyGates.Gate gate, long graceNanos) {
+        return ROUNDS.getAndIncrement() % 20 == 0 ? branches.close(nodes, gate, graceNanos) : new CompletableFuture<>();
     }
 }

@@ -7,6 +7,7 @@ import io.cutline.cluster.meta.ForgetLoss;
 import io.cutline.cluster.recovery.JoinAnyPeer;
 import io.cutline.cut.LatestDoesNotWait;
 import io.cutline.cut.NewestReaders;
+import io.cutline.cut.NumbersAtOpening;
 import io.cutline.cut.RareCuts;
 import io.cutline.cut.ShareHeldCut;
 import io.cutline.exec.coordinator.SharedKeyCountsOnce;
@@ -21,6 +22,7 @@ import java.util.Locale;
 /** The bugs that can be planted in a node. Each has a class of {@link StandIn}s in each package that it breaks. */
 public enum PlantedBug {
     NEWEST_READERS(NewestReaders.class),
+    NUMBERS_AT_OPENING(NumbersAtOpening.class),
     REWIND_TOO_FAR(RewindTooFar.class),
     TRUST_ANY_DISK(TrustAnyDisk.class, JoinAnyPeer.class, ServeAfterLoss.class, ForgetLoss.class),
     APPLY_RESENT_WRITES(ApplyResentWrites.class),

@@ -5,8 +5,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 
 /**
- * How wide the brackets were that a replica was lately asked about. A group that is written without pause can vouch for
- * none that is wider than its hold. Not thread-safe.
+ * How wide the brackets were that a node was lately asked about, which is how long its leaders had to hold their replies. Not thread-safe.
  */
 final class BracketWidths {
     /** An assembler that is slow has been replaced by then. One that stays is far away, or this node is slow itself. */

@@ -57,8 +57,10 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
     private final InstantSource wallClock;
     private final Map<UUID, GroupReplica> replicas = new ConcurrentHashMap<>();
     private final LongAdder refusals = new LongAdder();
-    /** Its clock must be the one that cuts are bracketed by. */
+    /** Its clock must be the one that cuts are dated by. */
     private final ThreadScheduler holds = new ThreadScheduler("holds", BootClock::nanoTime);
+
+    private final ReplyGates gates;
 
     private final ExecutorService reads = new ThreadPoolExecutor(
             4,
@@ -92,6 +94,7 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
         this.gate = gate;
         this.memory = GroupMemory.in(pool);
         this.wallClock = wallClock;
+        gates = new ReplyGates(holds, () -> Timings.of(catalog.state()), WireLevel.ofProcess());
         transport.serve(GroupCalls.STATUS, (_, group) -> CompletableFuture.completedFuture(leading(group)));
         transport.serve(GroupCalls.REQUEST, this::enqueue);
         checkpoints = new Checkpoints(replicas::values, cpu, System::nanoTime);
@@ -113,7 +116,7 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
     public GroupReplica open(IndexInfo index, GroupInfo group, Path folder, Consumer<Throwable> onFailure)
             throws IOException {
         Consumer<Throwable> failed = cause -> onFailure.accept(asReplicaFailure(cause));
-        Timeline timeline = new Timeline(holds, () -> Timings.of(catalog.state()));
+        Timeline timeline = new Timeline(gates);
         GroupMachine machine = new GroupMachine(folder, group, opener(index, group, failed), timeline, memory);
         try {
             RaftReplica raft =
@@ -223,6 +226,11 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
                 .map(replica -> replica.raft().status())
                 .mapToLong(status -> status.commitIndex() - status.appliedIndex())
                 .reduce(0, Math::max);
+    }
+
+    @Override
+    public ReplyGates gates() {
+        return gates;
     }
 
     @Override

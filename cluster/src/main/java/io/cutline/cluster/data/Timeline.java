@@ -2,6 +2,7 @@ package io.cutline.cluster.data;
 
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.wire.Added;
+import io.cutline.core.wire.WireLevel;
 import io.cutline.metadata.Timings;
 import io.cutline.raft.LeaderLog;
 import io.cutline.raft.RaftReplica;
@@ -13,27 +14,15 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
-import java.util.function.Supplier;
 
 /**
- * When one replica of a group committed each sequence number, and when it first gave that write away, by its own clock.
+ * The order in which one replica of a group committed each sequence number, and first gave that write away, among its node's
+ * {@link ReplyGates#now readings}.
  *
- * <p>Both times err on the safe side: a commit is noted after it happened, and a reveal before the reply leaves. Waiting
- * between the two, the hold, makes it likely that a cut's instant falls clear of both. Safety does not depend on the
- * hold's length, since {@link #committedAt} refuses where it was too short.
+ * <p>Both err on the safe side: a commit is noted after it happened, and a reveal before the reply leaves. Between the two a reply
+ * passes the gates. Safety does not depend on those, since {@link #committedAt} refuses where one opened too soon.
  */
 public final class Timeline {
-
-    /**
-     * The most that a wide bracket can cost a write, unless the group's own round trips are long too, or the brackets stay
-     * wide. It covers any delay that is too short to get the assembler replaced.
-     */
-    private static final long HOLD_CAP_NANOS = Duration.ofMillis(200).toNanos();
-
-    /** Where all links are slow, each level of relays widens a bracket by a round trip. */
-    private static final int ROUND_TRIPS_ABOVE_CAP = 5;
-
-    private static final long MAX_HOLD_NANOS = Duration.ofSeconds(2).toNanos();
     private static final long KEEP_NANOS = Duration.ofSeconds(10).toNanos();
     private static final long NEVER = Long.MAX_VALUE;
 
@@ -78,33 +67,35 @@ public final class Timeline {
         }
     }
 
-    private final Scheduler scheduler;
+    private final ReplyGates gates;
+    private final TimedHold hold;
     private final Deque<Note> notes = new ArrayDeque<>();
     private LogLineage lineage = LogLineage.unknownThrough(Machine.Position.NONE);
-    private final BracketWidths widths = new BracketWidths();
-    private final Supplier<Timings> timings;
-    private long holdNanos;
-    private long quorumRoundTripNanos;
     private long ledTerm = -1;
     private long ledSinceNanos;
 
+    /** For a replica that takes part in no cuts. */
     public Timeline(Scheduler scheduler) {
-        this(scheduler, () -> Timings.DEFAULT);
+        this(new ReplyGates(scheduler, () -> Timings.DEFAULT, WireLevel.ofProcess()));
     }
 
-    public Timeline(Scheduler scheduler, Supplier<Timings> timings) {
-        this.scheduler = scheduler;
-        this.timings = timings;
-        holdNanos = timings.get().leastHold().toNanos();
+    public Timeline(ReplyGates gates) {
+        this.gates = gates;
+        hold = new TimedHold(gates::timings);
     }
 
     Timings timings() {
-        return timings.get();
+        return gates.timings();
+    }
+
+    /** As {@link ReplyGates#clockAtOrBefore}. */
+    long clockAtOrBefore(long reading) {
+        return gates.clockAtOrBefore(reading);
     }
 
     /** Notes each shard's newest number, before anything may reveal it. */
     public synchronized Note committed(long[] seqNos, LogLineage lineage) {
-        long now = scheduler.nanoTime();
+        long now = gates.now();
         this.lineage = lineage;
         notes.addLast(new Note(seqNos, lineage.last(), now, notes.peekLast()));
         // Of the old notes the last stays, as it says what was committed until the next.
@@ -126,28 +117,32 @@ public final class Timeline {
     /** Completes when a reply may give away the writes up to this note. */
     public CompletableFuture<Void> reveal(Note note) {
         CompletableFuture<Void> revealed = new CompletableFuture<>();
-        scheduler.schedule(holdLeft(note), () -> {
+        Runnable reply = () -> {
             markRevealed(note);
             revealed.complete(null);
-        });
+        };
+        if (gates.areInForce()) {
+            gates.pass(note.committedNanos, reply);
+        } else {
+            gates.scheduler().schedule(holdLeft(note), reply);
+        }
         return revealed;
     }
 
     private synchronized Duration holdLeft(Note note) {
-        return Duration.ofNanos(
-                note.revealedNanos != NEVER ? 0 : note.committedNanos + holdNanos - scheduler.nanoTime());
+        return note.revealedNanos != NEVER ? Duration.ZERO : hold.leftAfter(gates.now() - note.committedNanos);
     }
 
     /** A shard's writes are ordered, so giving one away gives away all before it. */
     private synchronized void markRevealed(Note upTo) {
-        long now = scheduler.nanoTime();
+        long now = gates.now();
         for (Note note = upTo; note != null && note.revealedNanos == NEVER; note = note.previous) {
             note.revealedNanos = now;
         }
     }
 
     /**
-     * Numbers that hold for any real instant at which this node's clock read from {@code early} to {@code late}: every
+     * Numbers that hold for any real instant between this node's readings {@code early} and {@code late}: every
      * write in them had been committed by then, and no later write had been revealed, here or by another leader. Empty
      * if this replica cannot vouch for that. One that has handed over still can, until its heir serves.
      */
@@ -157,14 +152,14 @@ public final class Timeline {
 
     /** @param objects says, given the term, whether the leader has a reason of its own not to vouch. It is asked again after the quorum */
     CompletableFuture<Optional<Vouched>> committedAt(LeaderLog raft, long early, long late, LongPredicate objects) {
-        // On a follower too, which then knows what hold it needs as soon as it leads.
-        noteWidth(late - early);
+        hold.noteAsked(gates.now(), late - early);
         RaftReplica.Status status = raft.status();
         boolean leads = status.role() == RaftReplica.Role.LEADER;
         OptionalLong led = leads ? OptionalLong.of(status.term()) : raft.handedOverTerm();
         if (led.isEmpty()) {
             return CompletableFuture.completedFuture(Optional.empty());
         }
+        gates.noteLead();
         long term = led.getAsLong();
         Optional<Vouched> vouched = lookBack(term, early, late).filter(_ -> !objects.test(term));
         // Asked even after a refusal, since the time that it takes sets the cap on the hold.
@@ -176,52 +171,28 @@ public final class Timeline {
                 : confirmed.thenApply(isLastToServe -> vouched.filter(_ -> isLastToServe && !objects.test(term)));
     }
 
-    private synchronized void noteWidth(long nanos) {
-        widths.add(scheduler.nanoTime(), nanos);
-    }
-
     private CompletableFuture<Boolean> timed(LeaderLog raft, long term) {
-        long askedNanos = scheduler.nanoTime();
-        return raft.confirmLeadership(term).whenComplete((_, _) -> tookForQuorum(scheduler.nanoTime() - askedNanos));
+        long askedNanos = gates.now();
+        return raft.confirmLeadership(term).whenComplete((_, _) -> hold.noteQuorum(gates.now() - askedNanos));
     }
 
-    /** Forgets a long round trip slowly, so that the cap does not follow the jitter. */
-    private synchronized void tookForQuorum(long nanos) {
-        quorumRoundTripNanos = Math.max(nanos, quorumRoundTripNanos * 7 / 8);
-    }
-
-    private void setHold(long nanos) {
-        long distanceNanos = Math.max(ROUND_TRIPS_ABOVE_CAP * quorumRoundTripNanos, widths.lastingNanos());
-        holdNanos = Math.clamp(
-                nanos, timings().leastHold().toNanos(), Math.min(HOLD_CAP_NANOS + distanceNanos, MAX_HOLD_NANOS));
-    }
-
+    /** It must have led since before {@code early}, or an earlier leader may have revealed what it had yet to hear of. */
     private synchronized Optional<Vouched> lookBack(long term, long early, long late) {
-        long now = scheduler.nanoTime();
+        long now = gates.now();
         if (term != ledTerm) {
             ledTerm = term;
             ledSinceNanos = now;
-            setHold(2 * widths.lastingNanos());
+            hold.noteNewTerm();
         }
         if (early <= ledSinceNanos || late >= now) {
             return Optional.empty();
         }
-        if (late - early >= holdNanos && timings().areSparing()) {
-            // Were each of hundreds of groups to wait for a refusal of its own, no cut would be whole for seconds.
-            setHold(Math.min(2 * (late - early), 4 * holdNanos));
-        }
-        for (Note note : notes.reversed()) {
-            if (note.committedNanos < early) {
-                setHold(Math.clamp(2 * (late - early), holdNanos * 3 / 4, holdNanos));
-                return Optional.of(new Vouched(note.seqNos, newest().seqNos, new Origin(note.mark, lineage, false)));
-            }
-            if (note.revealedNanos <= late) {
-                // A slow link widens every bracket and a hiccup only one, so the hold grows a step at a time,
-                // unless that width has lasted.
-                setHold(Math.clamp(2 * (late - early), holdNanos, 2 * Math.max(holdNanos, widths.lastingNanos())));
-                return Optional.empty();
-            }
-        }
-        return Optional.empty();
+        Optional<Vouched> vouched = notes.reversed().stream()
+                .filter(note -> note.committedNanos < early || note.revealedNanos <= late)
+                .findFirst()
+                .filter(note -> note.committedNanos < early)
+                .map(note -> new Vouched(note.seqNos, newest().seqNos, new Origin(note.mark, lineage, false)));
+        hold.noteOutcome(late - early, vouched.isPresent());
+        return vouched;
     }
 }

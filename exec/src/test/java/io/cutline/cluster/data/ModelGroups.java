@@ -5,6 +5,7 @@ import io.cutline.cluster.data.GroupCalls.Reply;
 import io.cutline.cluster.meta.Command;
 import io.cutline.cluster.meta.MetadataClient;
 import io.cutline.core.wire.Codec;
+import io.cutline.core.wire.WireLevel;
 import io.cutline.exec.scale.SmallMachine;
 import io.cutline.metadata.GroupChange;
 import io.cutline.metadata.GroupInfo;
@@ -62,6 +63,7 @@ public final class ModelGroups implements Timelines {
     private final LedgerChecks ledger;
     private final Map<UUID, Truth> truths;
     private Timings timings = Timings.DEFAULT;
+    private final ReplyGates gates;
     private final Set<UUID> assigned = new HashSet<>();
     private final Map<UUID, Copy> copies = new LinkedHashMap<>();
 
@@ -78,6 +80,7 @@ public final class ModelGroups implements Timelines {
         this.catalog = catalog;
         this.truths = truths;
         node = machine.process();
+        gates = new ReplyGates(node, () -> timings, WireLevel.ofProcess());
         ledger = new LedgerChecks(detours.withoutPings(), catalog, catalog::leader, node::nanoTime);
         detours.serve(
                 GroupCalls.STATUS,
@@ -120,6 +123,11 @@ public final class ModelGroups implements Timelines {
     }
 
     @Override
+    public ReplyGates gates() {
+        return gates;
+    }
+
+    @Override
     public CompletableFuture<Optional<Timeline.Vouched>> committedAt(UUID group, long early, long late) {
         Copy copy = copies.get(group);
         return copy == null
@@ -133,7 +141,7 @@ public final class ModelGroups implements Timelines {
         private final GroupInfo group;
         private final Truth truth;
         private final RaftReplica raft;
-        private final Timeline timeline = new Timeline(node, () -> timings);
+        private final Timeline timeline = new Timeline(gates);
         private final long openedNanos = node.nanoTime();
         private final Map<UUID, CompletableFuture<Applied>> outcomes = new HashMap<>();
         private final Map<Long, Batcher<Operation.Apply, Applied>> entriesByTerm = new HashMap<>();
