@@ -382,3 +382,5 @@ Every wait has an end, and a query keeps its cut while it waits.
 - [`import`, `backup` and `restore` left something out, and succeeded (N4, N6)](n4-copies-that-lack-something-succeed.md)
 - [The console ran a statement unasked, and showed rows under the wrong heading (N9, N15, N16)](n9-console-acts-or-shows-unasked.md)
 - [`load` exited with 0 and did less than the file said (N10, N11, N13)](n10-load-succeeds-with-less-than-the-file.md)
+- [Text with a zero byte was sent as it is (N12)](n12-zero-byte-in-text.md)
+- [A prepared statement's literals moved with the session's zone](316-prepared-literals-move.md)
