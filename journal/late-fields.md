@@ -35,6 +35,33 @@ The restore's comparison leaves widths out of what it reads back, so it does not
 **What it costs.** Mapping a field costs nothing. Building its column parses each earlier source, again after an eviction, a merge or a
 restart. `text` has no cached column, so reading or matching it parses the earlier sources at every query.
 
-**What was run.** The model now gives every mapped column to every document. The random writes hold values of the wrong kind, scans ask for
+**What was run** at first. The model now gives every mapped column to every document. The random writes hold values of the wrong kind, scans ask for
 fields that the log has yet to map, and change scans are compared with the model too. All 24 seeds of the two property tests failed before
 the change, and so did the three tests of `LateFieldsTest` on real nodes.
+
+## Values that do not fit (N3)
+
+**The problem.** The NULL above was documented, and still a wrong answer. Two documents had 19.99 and 5. Once the field was a `long` they summed to 5, and a deletion of those without the field took one of them.
+
+**What we chose.** The read fails, and names the document. [`MisfitCheck`](../exec/src/main/java/io/cutline/exec/task/MisfitCheck.java) asks each reader of a request, before any scan, whether a document that it sees has a value that one of the fragment's fields would lose.
+Columns, projections, join indices and numberings go on holding NULL, so none of them changed, and no log replays otherwise. It covers fields that earlier builds mapped, too.
+
+- A part remembers which of its rows do not fit a field, and so parses each once.
+- That alone would parse every merged segment again. But once writes are checked, only an update of a misfit makes another. So the first reader that sees none settles it for all later ones, and [`FittingFields`](../shard/src/main/java/io/cutline/shard/part/FittingFields.java) commits that number. A field that the shard began with, or that a dynamic mapping made from its first value, needs no look at all.
+- `[]`, `{}`, or a number where the object around the field should be, would be refused in a write but hides no value. It stays NULL.
+- The error is 42804 and not of class 22, since an error in a value makes a statement with subqueries run again row by row.
+
+| option | why not |
+| --- | --- |
+| Refuse the mapping | It needs a scan before each new field, and misses writes that race it, older cuts, and fields that exist. |
+| Throw where a column is built from sources | A column is shared by all cuts and holds superseded rows, so a mended document would go on failing. Background builds would fail too. |
+| Fail only if the row passes the other conditions | Kinder, but each of ten ways to join would need its own check. |
+| Only for fields that are mapped from now on | It needs no look at old shards, and leaves their sums wrong. |
+
+**The ways out** are to mend the document, a session's `cutline.ignore_malformed`, and the field's `ignore_malformed`. We found the need for the setting by reading `backup`, which tells a document's width by its NULLs and would have failed.
+An option that is added later has a value of its own, so that a shard's digests can leave it out. As a plain change it would have counted as a replaced mapping, and every field of every earlier row would have been read from its source for good. `PutMapping` says whether it may add it, so an old entry that was refused is refused again.
+Below wire level 9 nothing is checked, since the option cannot be added and old replicas would answer anyway.
+
+**What it costs.** The first query of a late field on a replica parses its sources once more. That was not measured. Other queries pay a look-up for each shard and field, once for each set of shared readers.
+
+**What was run.** `MisfitPropertyTest` compares readers of all ages with a model, through updates, merges and restarts. `MisfitsTest` tries joins, searches, deletions, nested tables and a named cut.

@@ -13,12 +13,13 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
-/** A field that is mapped late is a column of the earlier documents too, NULL where the value does not fit. */
+/** A field that is mapped late is a column of the earlier documents too. Where a value does not fit, it is NULL only for a query that asks for that. */
 class LateFieldsTest {
     private static final int NODES = 3;
     private static final String FIELDS = """
@@ -92,6 +93,11 @@ class LateFieldsTest {
 
     private static void assertColumns(String bigOfUnfit) {
         for (int node = 0; node < NODES; node++) {
+            for (String column : List.of("tag", "body", "\"in.small\"", "ok", "at")) {
+                assertThat(ask(node, "SELECT " + column + " FROM late", false).body())
+                        .contains("document [unfit] of index [late]");
+            }
+            assertThat(ask(node, "SELECT big FROM late", false).ok()).isEqualTo(!bigOfUnfit.equals("null"));
             assertThat(rows(node, """
                             SELECT tag, body, big, "in.small", "in.price", ok, at::text FROM late ORDER BY _id"""))
                     .isEqualTo("[[\"a\",\"Quick brown fox\",5000000000,7,1.5,true,\"2024-01-02 03:04:05+00\"],"
@@ -146,10 +152,12 @@ class LateFieldsTest {
     }
 
     private static String rows(int node, String query) {
+        return ask(node, query, true).require().required("rows").toString();
+    }
+
+    private static RestClient.Response ask(int node, String query, boolean ignoresMalformed) {
+        Map<String, Boolean> settings = Map.of("cutline.ignore_malformed", ignoresMalformed);
         return cluster.rest(node)
-                .post("/_sql", Json.write(Map.of("query", query, "freshness", "latest")))
-                .require()
-                .required("rows")
-                .toString();
+                .post("/_sql", Json.write(Map.of("query", query, "freshness", "latest", "settings", settings)));
     }
 }

@@ -26,6 +26,7 @@ public interface Engine {
      * @param memoryLimit what the caller's role lets it hold on each node
      * @param holdsBack whether it gives no row until it has ended, or has many, because it is run again if it fails
      * @param patienceMillis for how long from its start it may wait for a join index or numbering that is being built
+     * @param ignoresMalformed whether a value that does not fit its field is NULL, and no error
      */
     record Query(
             Plan plan,
@@ -36,7 +37,8 @@ public interface Engine {
             DynamicFilterMode dynamicFilterMode,
             @Added(tag = 0, skippable = true) Optional<Limit> memoryLimit,
             @Added(tag = 1, skippable = true) boolean holdsBack,
-            @Since(8) @Added(tag = 2, skippable = true) long patienceMillis) {
+            @Since(8) @Added(tag = 2, skippable = true) long patienceMillis,
+            @Since(9) @Added(tag = 3, skippable = true) boolean ignoresMalformed) {
         private static final long MOST_PATIENCE_MILLIS = 30_000;
 
         /** The rest of its time is for joining by the keys themselves. */
@@ -54,16 +56,26 @@ public interface Engine {
                 Map<String, IndexInfo> indices,
                 Cut cut,
                 DynamicFilterMode dynamicFilterMode) {
-            this(plan, params, indices, cut, dynamicFilterMode, Optional.empty(), false, MOST_PATIENCE_MILLIS);
+            this(plan, params, indices, cut, dynamicFilterMode, Optional.empty(), false, MOST_PATIENCE_MILLIS, false);
         }
 
         /** The second run, by another plan, of a query that has failed. */
         public Query again(Plan other) {
-            return new Query(other, params, indices, cut, dynamicFilterMode, memoryLimit, false, patienceMillis);
+            return new Query(
+                    other,
+                    params,
+                    indices,
+                    cut,
+                    dynamicFilterMode,
+                    memoryLimit,
+                    false,
+                    patienceMillis,
+                    ignoresMalformed);
         }
 
         public Query withPatience(long millis) {
-            return new Query(plan, params, indices, cut, dynamicFilterMode, memoryLimit, holdsBack, millis);
+            return new Query(
+                    plan, params, indices, cut, dynamicFilterMode, memoryLimit, holdsBack, millis, ignoresMalformed);
         }
     }
 

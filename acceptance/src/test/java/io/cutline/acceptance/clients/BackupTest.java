@@ -421,8 +421,10 @@ class BackupTest {
         return row.get(0).asInt();
     }
 
+    /** With NULL for the values that do not fit, so that the rest of their columns is compared too. */
     private static JsonNode answer(LocalCluster from, String query) {
-        String body = Json.write(Map.of("query", query, "freshness", "latest"));
+        String body = Json.write(
+                Map.of("query", query, "freshness", "latest", "settings", Map.of("cutline.ignore_malformed", true)));
         return ((ObjectNode) from.rest(0).post("/_sql", body).require()).retain("columns", "rows");
     }
 

@@ -1,6 +1,7 @@
 package io.cutline.acceptance.clients;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cutline.harness.local.LocalCluster;
@@ -171,19 +172,28 @@ class NestedFieldsTest {
     }
 
     @Test
-    void aLateNestedFieldLeavesOutWhatDoesNotFitAndIsRestoredSo(@TempDir Path dir) throws IOException {
+    void aLateNestedFieldRefusesOrLeavesOutWhatDoesNotFitAndIsRestoredSo(@TempDir Path dir) throws IOException {
         send("PUT /late", "{'settings': {'number_of_replicas': 0}}").require();
         send("PUT /late/_doc/1", "{'lines': [{'n': 'many'}, {'n': 2}]}").require();
         send("PUT /late/_doc/2", "{'lines': [{'n': 3}, 'none']}").require();
         send("PUT /late/_mapping", "{'properties': {'lines.n': {'type': 'long'}, 'lines': {'type': 'nested'}}}")
                 .require();
         String all = "SELECT _id, n FROM \"late.lines\" ORDER BY _position";
-        assertThat(rows(all)).isEqualTo("[['1',null],['1',2]]");
+        assertMisfitsAreRefusedOrLeftOut(all);
 
         tool("backup", dir.resolve("backup").toString(), "late");
         rest.delete("/late").require();
         tool("restore", dir.resolve("backup").toString());
-        assertThat(rows(all)).isEqualTo("[['1',null],['1',2]]");
+        assertMisfitsAreRefusedOrLeftOut(all);
+    }
+
+    private static void assertMisfitsAreRefusedOrLeftOut(String query) {
+        assertThatThrownBy(() -> rows(query)).hasMessageContaining("document [2] of index [late]");
+        Map<String, Boolean> settings = Map.of("cutline.ignore_malformed", true);
+        assertThat(rest.post("/_sql", Json.write(Map.of("query", query, "freshness", "latest", "settings", settings)))
+                        .require()
+                        .get("rows"))
+                .hasToString("[[\"1\",null],[\"1\",2]]");
     }
 
     @Test

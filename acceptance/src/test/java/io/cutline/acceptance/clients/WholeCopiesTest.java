@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.hash.Hashing;
 import io.cutline.harness.local.LocalCluster;
+import io.cutline.tools.client.Json;
 import io.cutline.tools.client.RestClient;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -360,8 +361,11 @@ class WholeCopiesTest {
                 .toList();
     }
 
+    /** With NULL for the values that do not fit, so that the rest of their columns is compared too. */
     private static JsonNode sql(String query) {
-        return rest.sql(query).require();
+        Map<String, Boolean> settings = Map.of("cutline.ignore_malformed", true);
+        return rest.post("/_sql", Json.write(Map.of("query", query, "explain_cut", true, "settings", settings)))
+                .require();
     }
 
     private static void send(String request, String body) {

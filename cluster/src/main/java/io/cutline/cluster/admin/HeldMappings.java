@@ -17,7 +17,7 @@ record HeldMappings(Set<Mapping> mappings) {
     void refuseClashes(List<Mapping.Field> fields) {
         for (Mapping held : mappings) {
             try {
-                held.with(fields);
+                held.ignoringMalformedAs(fields).with(fields);
             } catch (CutlineException clash) {
                 throw clash.code()
                         .error(clash.getMessage(), ": the shards still have it from before the loss of metadata");

@@ -9,6 +9,7 @@ import io.cutline.core.data.Mapping;
 import io.cutline.core.wire.Added;
 import io.cutline.core.wire.Since;
 import io.cutline.core.wire.Tag;
+import io.cutline.core.wire.WireLevel;
 import io.cutline.metadata.AccessChange;
 import io.cutline.metadata.AliasChange;
 import io.cutline.metadata.Author;
@@ -143,7 +144,10 @@ public sealed interface Command {
         }
     }
 
-    /** @param groupsRevision the highest {@link Mapping#revision} that the index's groups hold */
+    /**
+     * @param groupsRevision the highest {@link Mapping#revision} that the index's groups hold
+     * @param mayAddIgnoreMalformed false in earlier logs, whose replay must refuse that as its first run did
+     */
     @Tag(6)
     record PutMapping(
             String index,
@@ -152,7 +156,8 @@ public sealed interface Command {
             @Added(tag = 2) String meta,
             @Added(tag = 0) int groupsRevision,
             @Added(tag = 3) Map<String, Boolean> alwaysDynamic,
-            @Added(tag = 4) Optional<List<DynamicTemplate>> templates)
+            @Added(tag = 4) Optional<List<DynamicTemplate>> templates,
+            @Since(9) @Added(tag = 5) boolean mayAddIgnoreMalformed)
             implements Command {
         public PutMapping(String index, Mapping added, int groupsRevision) {
             this(
@@ -162,7 +167,8 @@ public sealed interface Command {
                     added.meta(),
                     groupsRevision,
                     added.alwaysDynamic(),
-                    added.templates());
+                    added.templates(),
+                    WireLevel.allows(9));
         }
 
         @Override
@@ -171,6 +177,7 @@ public sealed interface Command {
             // Merging takes quadratic time, so a request that is too large by itself is refused first.
             IndexRules.checkFields(new Mapping(fields));
             Mapping mapping = revisedPast(groupsRevision, old.mapping())
+                    .ignoringMalformedAs(mayAddIgnoreMalformed ? fields : List.of())
                     .with(new Mapping(fields, dynamic, meta, 0, 0, alwaysDynamic, templates));
             IndexRules.checkFields(mapping);
             return TableName.requireDistinct(state.withIndex(old.withMapping(mapping)), Set.of(index));

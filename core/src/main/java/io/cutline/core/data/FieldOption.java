@@ -3,7 +3,7 @@ package io.cutline.core.data;
 import io.cutline.core.wire.Since;
 import io.cutline.core.wire.Tag;
 
-/** What a mapping may say of a field beside its type. Each changes which value a source gives, so none can be changed later. */
+/** What a mapping may say of a field beside its type. Each changes which value a source gives, so none can be changed later, but one can be added. */
 public enum FieldOption {
     /**
      * Takes a value of another kind, such as "5" for a number, if that loses nothing.
@@ -21,7 +21,7 @@ public enum FieldOption {
     /** Text of more characters than this is NULL. */
     @Tag(3)
     IGNORE_ABOVE,
-    /** A string, number or boolean that does not fit is NULL, and is not refused. */
+    /** A string, number or boolean that does not fit is NULL, and is not refused. So is any value from before the field was mapped. It can be added. */
     @Tag(4)
     IGNORE_MALFORMED,
     /** The formats of a date, with {@code ||} between them. */

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -20,19 +21,20 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * The fields of an index, in the order declared, and whatever else decides what a write does. It travels in each group's log,
  * so that every replica applies each write by the same one. The fields of an object have dotted names.
  *
- * <p>Fields are only ever appended, so a field's position is stable, and of two mappings in one log one {@link #isNewerThan} the
+ * <p>Fields are only ever appended, or gain {@code ignore_malformed}, so a field's position is stable, and of two mappings in one log one {@link #isNewerThan} the
  * other. That does not hold between the metadata's and a group's, since an accepted loss can make the metadata forget changes.
  *
  * @param dynamic by the dotted name of an object, or {@link #ROOT}. An object that is not here goes by the one around it
  * @param meta the user's {@code _meta}, as JSON, or empty
  * @param keepDeletesMillis the setting {@code gc_deletes}, or 0
- * @param revision counts the changes to anything but the fields
+ * @param revision counts the changes other than new fields
  * @param alwaysDynamic by the keys of {@code dynamic}: whether every earlier revision mapped or refused the new fields there
  * @param templates of which the first that applies types a new field. Empty if none have ever been given
  * @param firstImportRound an import's write is refused if the import read its document before this revision. 0 if no import has said when it read
@@ -82,6 +84,9 @@ public record Mapping(
 
         private static final Interner<String> NAMES = Interners.newWeakInterner();
 
+        /** The value of {@link FieldOption#IGNORE_MALFORMED} in a field that was mapped without it. */
+        private static final String ADDED_LATER = "later";
+
         public Field {
             name = NAMES.intern(name);
             options =
@@ -115,6 +120,42 @@ public record Mapping(
             Map<FieldOption, String> more = new TreeMap<>(options);
             more.put(FieldOption.NESTING, String.join("\n", nesting));
             return new Field(name, type, more);
+        }
+
+        /** The nested fields of these names, each within those before it. */
+        public static List<Field> nested(List<String> nesting) {
+            return IntStream.range(0, nesting.size())
+                    .mapToObj(
+                            depth -> new Field(nesting.get(depth), FieldType.NESTED).within(nesting.subList(0, depth)))
+                    .toList();
+        }
+
+        /** The nested fields that it lies in, and then itself. */
+        public List<Field> withThoseAround() {
+            return Stream.concat(nested(nesting()).stream(), Stream.of(this)).toList();
+        }
+
+        /** Without an {@code ignore_malformed} that it has gained. Rows that were parsed for the one serve the other. */
+        public Field asFirstMapped() {
+            return ADDED_LATER.equals(options.get(FieldOption.IGNORE_MALFORMED)) ? ignoringMalformed(null) : this;
+        }
+
+        /** Whether it is the earlier field, as that was or with the option that it may gain. */
+        private boolean goesOnFrom(Field earlier) {
+            return equals(earlier) || asFirstMapped().equals(earlier);
+        }
+
+        /** Whether a request for the other asks for this one with {@code ignore_malformed}. */
+        private boolean isAskedToIgnoreBy(Field other) {
+            return other.has(FieldOption.IGNORE_MALFORMED)
+                    && other.ignoringMalformed(null).equals(asFirstMapped());
+        }
+
+        /** @param value null to leave the option out */
+        private Field ignoringMalformed(String value) {
+            Map<FieldOption, String> changed = new TreeMap<>(options);
+            changed.compute(FieldOption.IGNORE_MALFORMED, (_, _) -> value);
+            return new Field(name, type, changed);
         }
 
         /** For a nested field, the {@link #nesting} of its elements' fields. */
@@ -240,10 +281,11 @@ public record Mapping(
         return fields.size() + revision > other.fields.size() + other.revision;
     }
 
-    /** Whether it has the other's fields, each in the same position. */
+    /** Whether it has the other's fields, each in the same position. Some may have gained {@code ignore_malformed}. */
     public boolean startsWith(Mapping other) {
         return fields.size() >= other.fields.size()
-                && fields.subList(0, other.fields.size()).equals(other.fields);
+                && IntStream.range(0, other.fields.size())
+                        .allMatch(i -> fields.get(i).goesOnFrom(other.fields.get(i)));
     }
 
     /** What becomes of something unmapped at a dotted name, or below it. */
@@ -305,7 +347,10 @@ public record Mapping(
         List<Field> merged = new ArrayList<>(fields);
         DottedNames<Field> byName = DottedNames.of(fields, Field::name);
         for (Field added : more) {
-            if (!added.equals(byName.get(added.name()))) {
+            Field same = byName.get(added.name());
+            boolean isThere = added.equals(same)
+                    || (same != null && same.has(FieldOption.IGNORE_MALFORMED) && same.isAskedToIgnoreBy(added));
+            if (!isThere) {
                 byName.along(added.name()).forEach(known -> refuseClash(known, added));
                 byName.below(added.name()).forEach(known -> refuseClash(known, added));
                 byName.put(added.name(), added);
@@ -315,6 +360,34 @@ public record Mapping(
         return new Mapping(
                         merged, dynamic, meta, keepDeletesMillis, revision, alwaysDynamic, templates, firstImportRound)
                 .checkObjects();
+    }
+
+    /** Its fields gain {@code ignore_malformed} where the asked ones differ from them only by that. */
+    public Mapping ignoringMalformedAs(List<Field> asked) {
+        List<Field> changed = ignoringMalformed(fields, asked);
+        return changed.equals(fields)
+                ? this
+                : new Mapping(
+                        changed,
+                        dynamic,
+                        meta,
+                        keepDeletesMillis,
+                        revision + 1,
+                        alwaysDynamic,
+                        templates,
+                        firstImportRound);
+    }
+
+    private static List<Field> ignoringMalformed(List<Field> own, List<Field> asked) {
+        Map<String, Field> byName = new HashMap<>();
+        asked.stream()
+                .filter(field -> field.has(FieldOption.IGNORE_MALFORMED))
+                .forEach(field -> byName.put(field.name(), field));
+        return own.stream()
+                .map(field -> byName.containsKey(field.name()) && field.isAskedToIgnoreBy(byName.get(field.name()))
+                        ? field.ignoringMalformed(Field.ADDED_LATER)
+                        : field)
+                .toList();
     }
 
     /** This mapping with another's fields, and with whatever that says of unmapped fields and as {@code _meta}. */
@@ -400,8 +473,12 @@ public record Mapping(
                 .filter(added -> !own.contains(added))
                 .filter(added -> fields.stream().noneMatch(added::clashesWith));
         Mapping later = other.revision > revision ? other : this;
+        List<Field> gained = other.fields.stream()
+                .filter(field -> !field.equals(field.asFirstMapped()))
+                .toList();
         return new Mapping(
-                Stream.concat(fields.stream(), fitting).toList(),
+                Stream.concat(ignoringMalformed(fields, gained).stream(), fitting)
+                        .toList(),
                 later.dynamic,
                 later.meta,
                 later.keepDeletesMillis,
@@ -414,7 +491,11 @@ public record Mapping(
     private static void refuseClash(Field known, Field added) {
         if (known.name().equals(added.name())) {
             throw known.type() == added.type()
-                    ? ErrorCode.BAD_REQUEST.error("the options of field [", known.name(), "] cannot be changed")
+                    ? ErrorCode.BAD_REQUEST.error(
+                            "the options of field [",
+                            known.name(),
+                            "] cannot be changed",
+                            known.isAskedToIgnoreBy(added) ? " until the upgrade is finished" : "")
                     : ErrorCode.BAD_REQUEST.error(
                             "field [", known.name(), "] cannot be changed from ", known.type(), " to ", added.type());
         }

@@ -4,6 +4,7 @@ import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.SortKey;
 import io.cutline.core.wire.Added;
+import io.cutline.core.wire.Since;
 import io.cutline.core.wire.Tag;
 import io.cutline.core.wire.Tags;
 import io.cutline.cut.Cut;
@@ -76,15 +77,19 @@ public record Fragment(
         SAMPLE
     }
 
-    /** @param pin present if the shards are read at a named cut */
+    /**
+     * @param pin present if the shards are read at a named cut
+     * @param checkedAs the index's name, for the errors of a {@link MisfitCheck}. Empty if there is to be no such check
+     */
     public record Target(
             UUID index,
             int epoch,
             int shards,
             int maxTerms,
-            @Added(tag = 0) Optional<UUID> pin) {
+            @Added(tag = 0) Optional<UUID> pin,
+            @Since(9) @Added(tag = 1, skippable = true) String checkedAs) {
         public Target(UUID index, int epoch, int shards, int maxTerms) {
-            this(index, epoch, shards, maxTerms, Optional.empty());
+            this(index, epoch, shards, maxTerms, Optional.empty(), "");
         }
 
         public Target(IndexInfo index) {
@@ -98,7 +103,11 @@ public record Fragment(
         public Target at(Cut cut) {
             return cut.name().isEmpty()
                     ? this
-                    : new Target(index, epoch, shards, maxTerms, cut.name().map(Cut.Name::pin));
+                    : new Target(index, epoch, shards, maxTerms, cut.name().map(Cut.Name::pin), checkedAs);
+        }
+
+        public Target refusingMisfitsOf(String name) {
+            return new Target(index, epoch, shards, maxTerms, pin, name);
         }
     }
 

@@ -47,6 +47,7 @@ final class OpenFragment {
     private final ShardStore store;
     private final Optional<SortKey> firstSortKey;
     private final CappedScan capped;
+    private final MisfitCheck misfitCheck;
     private final List<ScanSpec.Terms> terms = new ArrayList<>();
     private final SequencedMap<KeyBatches, Scanner> scanners = new LinkedHashMap<>();
     private final AtomicReference<Object> bound = new AtomicReference<>();
@@ -64,6 +65,7 @@ final class OpenFragment {
         earlierScanners = memory.part();
         this.store = store;
         firstSortKey = fragment.firstSortKey();
+        misfitCheck = new MisfitCheck(fragment);
         fragment.bound().ifPresent(given -> tighten(given.value()));
         List<Vector> keys = fragment.keys().stream()
                 .map(filter -> fragment.tables().get(filter.table()).distinct(filter.key()))
@@ -114,6 +116,10 @@ final class OpenFragment {
 
     Fragment fragment() {
         return fragment;
+    }
+
+    MisfitCheck misfitCheck() {
+        return misfitCheck;
     }
 
     Memory memory() {

@@ -1,7 +1,9 @@
 package io.cutline.exec.task;
 
 import io.cutline.cluster.data.LocalShards;
+import io.cutline.core.data.Column;
 import io.cutline.plan.physical.ShardCursor;
+import io.cutline.shard.Misfit;
 import io.cutline.shard.Shard;
 import io.cutline.shard.ShardReader;
 import java.time.Duration;
@@ -10,7 +12,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 
@@ -34,6 +38,10 @@ final class Readers implements AutoCloseable {
     private final List<ScanReply.Refusal> refusals = new ArrayList<>();
     private final Map<Integer, Witness> witnesses = new HashMap<>();
     private final AtomicInteger users = new AtomicInteger(1);
+
+    /** The fields that have no misfit here. To ask each shard again would cost as much as opening it. */
+    private final Set<Column> fitting = ConcurrentHashMap.newKeySet();
+
     private int waits;
 
     private Readers() {}
@@ -59,6 +67,20 @@ final class Readers implements AutoCloseable {
         return witnesses.values().stream()
                 .allMatch(witness -> shards.shard(target.index(), target.epoch(), witness.number())
                         .equals(Optional.of(witness.shard())));
+    }
+
+    /** As {@link ShardReader#findMisfit}. */
+    Optional<Misfit> findMisfit(Column field) {
+        if (!fitting.contains(field)) {
+            for (Position position : opened) {
+                Optional<Misfit> found = position.reader().findMisfit(field);
+                if (found.isPresent()) {
+                    return found;
+                }
+            }
+            fitting.add(field);
+        }
+        return Optional.empty();
     }
 
     boolean areOverdue() {

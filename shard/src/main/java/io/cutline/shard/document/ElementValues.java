@@ -2,7 +2,6 @@ package io.cutline.shard.document;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
-import io.cutline.core.data.FieldType;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.data.Table;
 import java.util.ArrayList;
@@ -23,13 +22,8 @@ public final class ElementValues {
 
     /** Gives a field's value in each of a source's elements, whichever mapping accepted that. It may be their {@link Table#position}. */
     public static Function<byte[], List<Object>> readerOf(Mapping.Field field) {
-        List<Mapping.Field> needed = new ArrayList<>();
         List<String> nesting = field.nesting();
-        for (int depth = 0; depth < nesting.size(); depth++) {
-            needed.add(new Mapping.Field(nesting.get(depth), FieldType.NESTED).within(nesting.subList(0, depth)));
-        }
-        needed.add(field);
-        ElementValues reader = new ElementValues(needed);
+        ElementValues reader = new ElementValues(field.withThoseAround());
         boolean counts = Table.isPosition(field);
         return source -> {
             List<Object> values = new ArrayList<>();

@@ -75,7 +75,10 @@ final class ColumnDigests {
                     : column.type().name();
             return type + ' ' + column.fullText();
         }
-        Mapping.Field field = column.field().get();
+        Mapping.Field field = column.field().get().asFirstMapped();
+        if (!column.isGathered() && field.column().field().isEmpty()) {
+            return parsedAs(field.column());
+        }
         StringBuilder text = new StringBuilder().append(Tags.of(field.type()));
         field.options().entrySet().stream()
                 .map(option ->

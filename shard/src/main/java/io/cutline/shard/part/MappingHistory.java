@@ -41,18 +41,19 @@ public final class MappingHistory {
      * As text for a commit.
      *
      * @param columns one string for all the shards of an index
+     * @param fitting the {@link FittingFields}
      */
-    public record Encoded(String columns, String fromSeqNos, long shippedZonesFrom) {
+    public record Encoded(String columns, String fromSeqNos, long shippedZonesFrom, String fitting) {
         public static final Encoded EMPTY = new Encoded("", "");
 
         public Encoded(String columns, String fromSeqNos) {
-            this(columns, fromSeqNos, NOT_YET);
+            this(columns, fromSeqNos, NOT_YET, "");
         }
     }
 
     /** @param fromSeqNos by position among the columns. Never changed */
     @SuppressWarnings("ArrayRecordComponent")
-    private record Parsed(ColumnDigests columns, long[] fromSeqNos) {
+    private record Parsed(ColumnDigests columns, long[] fromSeqNos, FittingFields fitting) {
         OptionalLong firstSeqNo(Column column) {
             int position = columns.positionOf(column);
             if (position < 0
@@ -75,7 +76,7 @@ public final class MappingHistory {
     private volatile Mapping mapping = Mapping.EMPTY;
 
     private MappingHistory(ColumnDigests columns, long[] fromSeqNos) {
-        parsed = new Parsed(columns, fromSeqNos);
+        parsed = new Parsed(columns, fromSeqNos, FittingFields.unknown(columns, fromSeqNos.length));
     }
 
     /** @param fromSeqNos by position in the mapping */
@@ -84,9 +85,11 @@ public final class MappingHistory {
     }
 
     public static MappingHistory decode(Encoded encoded) {
-        MappingHistory history = new MappingHistory(
-                ColumnDigests.decode(encoded.columns()),
-                encoded.fromSeqNos().lines().mapToLong(Long::parseLong).toArray());
+        ColumnDigests columns = ColumnDigests.decode(encoded.columns());
+        long[] fromSeqNos =
+                encoded.fromSeqNos().lines().mapToLong(Long::parseLong).toArray();
+        MappingHistory history = new MappingHistory(columns, fromSeqNos);
+        history.parsed = new Parsed(columns, fromSeqNos, FittingFields.decode(columns, fromSeqNos, encoded.fitting()));
         history.shippedZonesFrom = encoded.shippedZonesFrom();
         return history;
     }
@@ -137,7 +140,8 @@ public final class MappingHistory {
             long from = replaced ? seqNo : firstSeqNo(field.column()).orElse(seqNo);
             fromSeqNos[position] = canStore(field) ? from : NEVER;
         }
-        parsed = new Parsed(digestsOf(next), fromSeqNos);
+        ColumnDigests digests = digestsOf(next);
+        parsed = new Parsed(digests, fromSeqNos, fitting().under(next, digests, fromSeqNos, seqNo));
         mapping = next;
     }
 
@@ -158,15 +162,11 @@ public final class MappingHistory {
         return !field.has(FieldOption.ARRAY) && kinds.getOrDefault(SegmentLayout.nameOf(field.name()), kind) == kind;
     }
 
-    /** Whether values that were parsed for one column are those of another. Text keeps every string that a keyword does. */
-    static boolean holds(Column parsed, Column wanted) {
-        return parsed.type() == wanted.type()
-                && parsed.field().equals(wanted.field())
-                && !wanted.type().isArray()
-                && (parsed.fullText() || !wanted.fullText());
+    FittingFields fitting() {
+        return parsed.fitting();
     }
 
-    /** Empty if no row so far was parsed for a field that {@link #holds} the column. */
+    /** Empty if no row so far was parsed for the column, or for text that keeps every string which it does. */
     public OptionalLong firstSeqNo(Column column) {
         return parsed.firstSeqNo(column);
     }
@@ -179,6 +179,7 @@ public final class MappingHistory {
                 Arrays.stream(now.fromSeqNos())
                         .mapToObj(from -> Long.toString(from <= maxSeqNo ? from : NEVER))
                         .collect(Collectors.joining("\n")),
-                shippedZonesFrom <= maxSeqNo + 1 ? shippedZonesFrom : NOT_YET);
+                shippedZonesFrom <= maxSeqNo + 1 ? shippedZonesFrom : NOT_YET,
+                now.fitting().encode(maxSeqNo));
     }
 }

@@ -39,6 +39,8 @@ public abstract sealed class Part implements ColumnSource permits Segment, Memta
     /** By the name of a nested field of its rows. */
     private final Map<String, ElementPart> elements = new ConcurrentHashMap<>();
 
+    private final Map<Column, MisfitRows> misfits = new ConcurrentHashMap<>();
+
     final MappingHistory history;
 
     /** Gives the sources of rows that rise. For one thread. */
@@ -181,6 +183,10 @@ public abstract sealed class Part implements ColumnSource permits Segment, Memta
                         into,
                         offset + read,
                         admits);
+    }
+
+    final MisfitRows misfitsOf(Column column) {
+        return misfits.computeIfAbsent(column, _ -> new MisfitRows(this, column));
     }
 
     /** Reads a row's source as its write did, within the node's memory for parsing. */

@@ -1,7 +1,10 @@
 package io.cutline.shard.part;
 
+import io.cutline.core.data.Column;
+import io.cutline.shard.Misfit;
 import io.cutline.shard.ShardReader;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /** A shard's parts at some moment, read as of a number that they had reached. */
@@ -45,6 +48,21 @@ public final class PartsReader implements ShardReader {
     @Override
     public long rows() {
         return parts().stream().mapToLong(part -> part.rowsThrough(seqNo)).sum();
+    }
+
+    @Override
+    public Optional<Misfit> findMisfit(Column field) {
+        if (parts().isEmpty() || parts.getFirst().history.fitting().fitsAt(field, seqNo)) {
+            return Optional.empty();
+        }
+        for (Part part : parts) {
+            Optional<Misfit> found = part.misfitsOf(field).firstAt(seqNo);
+            if (found.isPresent()) {
+                return found;
+            }
+        }
+        parts.getFirst().history.fitting().noteFitting(field, seqNo);
+        return Optional.empty();
     }
 
     @Override

@@ -47,7 +47,8 @@ record CommitData(
                 new MappingHistory.Encoded(
                         data.getOrDefault("parsed_columns", ""),
                         data.getOrDefault("parsed_from", ""),
-                        Long.parseLong(data.getOrDefault("shipped_zones_from", Long.toString(MappingHistory.NOT_YET)))),
+                        Long.parseLong(data.getOrDefault("shipped_zones_from", Long.toString(MappingHistory.NOT_YET))),
+                        data.getOrDefault("fitting_from", "")),
                 data.getOrDefault("numberings", ""),
                 pinsIn(data));
     }
@@ -81,6 +82,7 @@ record CommitData(
                 Map.entry("side_table", sideTable),
                 Map.entry("wishes", warmSet),
                 Map.entry("shipped_zones_from", Long.toString(mappingHistory.shippedZonesFrom())),
+                Map.entry("fitting_from", mappingHistory.fitting()),
                 Map.entry("parsed_columns", mappingHistory.columns()),
                 Map.entry("parsed_from", mappingHistory.fromSeqNos()));
     }

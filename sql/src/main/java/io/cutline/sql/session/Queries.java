@@ -362,7 +362,8 @@ final class Queries implements QueryResult.Owner {
                 dynamicFilterMode,
                 host.caller().limit(Limit.Resource.QUERY_MEMORY),
                 planned.compiled().subqueryRisk() == SubqueryRisk.ANY_TIME,
-                Engine.Query.patienceMillisFor(watch.timeLeft()));
+                Engine.Query.patienceMillisFor(watch.timeLeft()),
+                settings.get(Setting.IGNORE_MALFORMED).equals("on"));
     }
 
     @Override

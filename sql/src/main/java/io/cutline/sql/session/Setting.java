@@ -32,6 +32,11 @@ enum Setting {
      * See journal/key-explosion.md.
      */
     DYNAMIC_FILTER_MODE("cutline.dynamic_filter_mode", "auto", Syntax.oneOf("auto", "exact", "filter")),
+    /**
+     * Gains an answer from a field that was mapped after values which do not fit it: they are NULL. It is off because sums and
+     * deletions are then wrong without a word. Turn it on to list such documents, as a backup does. See journal/late-fields.md.
+     */
+    IGNORE_MALFORMED("cutline.ignore_malformed", "off", Syntax::bool),
     LAST_CUT("cutline.last_cut", "null", null),
     PROCESS_ID("cutline.backend_pid", "0", null),
     VERSION("cutline.version", "PostgreSQL 15.0 (Cutline)", null),

@@ -22,6 +22,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyOut;
+import org.postgresql.util.PSQLState;
 
 /**
  * Reads whole indices at one cut. It does so in one statement, which keeps its cut for as long as it runs, where a
@@ -59,9 +60,21 @@ final class CutReader implements AutoCloseable {
         connection = node.connect(Map.of("socketTimeout", Long.toString(Importer.PATIENCE.toSeconds())));
         try {
             execute("SET statement_timeout = 0; SET cutline.freshness = latest; SET cutline.cache = off");
+            readMisfitsAsNull();
         } catch (SQLException e) {
             connection.close();
             throw e;
+        }
+    }
+
+    /** That is how a document's width is told. Earlier builds lack the setting, and always do so. */
+    private void readMisfitsAsNull() throws SQLException {
+        try {
+            execute("SET cutline.ignore_malformed = on");
+        } catch (SQLException e) {
+            if (!PSQLState.UNDEFINED_OBJECT.getState().equals(e.getSQLState())) {
+                throw e;
+            }
         }
     }
 
