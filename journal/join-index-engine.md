@@ -99,7 +99,7 @@ If a table turns out far from its estimate, the [`Replanner`](../plan/src/main/j
 
 **Keys travel as numbers.** Each shard of the smaller index numbers its keys ([`Numberings`](../shard/src/main/java/io/cutline/shard/numbering/Numberings.java)), in the order of the columns that filters use. That goes through its log, so replicas agree, and
 it is renewed as writes wear the order down. Each renewal begins an *epoch*, within which a number spells one key and has at most one row at any cut. Workers ask what numbers spell ([`Spellers`](../exec/src/main/java/io/cutline/exec/coordinator/KeyLookupService.java)), and lay their
-[`Projection`](../shard/src/main/java/io/cutline/joinindex/build/Projection.java) out by them, in a [`Slab`](../shard/src/main/java/io/cutline/joinindex/slab/Slab.java) for each origin shard. The scan is then [the join itself](join-index-engine.md): it gives a row once for each chosen number that spells its key.
+[`Projection`](../joinindex/src/main/java/io/cutline/joinindex/build/Projection.java) out by them, in a [`Slab`](../joinindex/src/main/java/io/cutline/joinindex/slab/Slab.java) for each origin shard. The scan is then [the join itself](join-index-engine.md): it gives a row once for each chosen number that spells its key.
 [`NumberedJoin`](../plan/src/main/java/io/cutline/plan/physical/NumberedJoin.java) chooses such joins, and [`TagRewrite`](../plan/src/main/java/io/cutline/plan/physical/TagRewrite.java) fetches a key's text only if some step reads it.
 
 | shape | how it goes by numbers |
@@ -114,10 +114,10 @@ it is renewed as writes wear the order down. Each renewal begins an *epoch*, wit
 Each replica sorts the rows into a file beside its segments, and commits the writes since ([`Tail`](../shard/src/main/java/io/cutline/shard/numbering/Tail.java)) with them. For ten seconds it still answers in the old epoch and names the new one, whose
 permutation workers fetch meanwhile. Every set carries a digest of what its numbers spell, and the keys of the newest. A cut that is older than both epochs is declined.
 
-**A worker's [slabs](join-index-layout.md).** A key's rows lie at its *home* ([`Homes`](../shard/src/main/java/io/cutline/joinindex/slab/Homes.java)), the first number that spelled it. Any other number for it is an *alias*, and keys with no number have slabs of their own.
-A slab is a [`Run`](../shard/src/main/java/io/cutline/joinindex/slab/Run.java) of packed columns outside the heap, and a *tail* of the rows written since. A [`Probe`](../shard/src/main/java/io/cutline/joinindex/slab/Probe.java) turns 64 numbers at a time into masks of rows, from which filters ([`Planes`](../shard/src/main/java/io/cutline/joinindex/slab/Planes.java)) and ended rows ([`Ends`](../shard/src/main/java/io/cutline/joinindex/slab/Ends.java)) clear bits.
+**A worker's [slabs](join-index-layout.md).** A key's rows lie at its *home* ([`Homes`](../joinindex/src/main/java/io/cutline/joinindex/slab/Homes.java)), the first number that spelled it. Any other number for it is an *alias*, and keys with no number have slabs of their own.
+A slab is a [`Run`](../joinindex/src/main/java/io/cutline/joinindex/slab/Run.java) of packed columns outside the heap, and a *tail* of the rows written since. A [`Probe`](../joinindex/src/main/java/io/cutline/joinindex/slab/Probe.java) turns 64 numbers at a time into masks of rows, from which filters ([`Planes`](../joinindex/src/main/java/io/cutline/joinindex/slab/Planes.java)) and ended rows ([`Ends`](../joinindex/src/main/java/io/cutline/joinindex/slab/Ends.java)) clear bits.
 Counts and sums of integers by one tag ([`Totaller`](../shard/src/main/java/io/cutline/shard/join/Totaller.java)), and the bits of an `EXISTS`, are [taken inside the index](join-index-scan.md), with no batch of rows.
-The [`Keeper`](../shard/src/main/java/io/cutline/joinindex/build/ProjectionMaintainer.java) writes one slab afresh when its tail is long, or when the [`Learner`](../shard/src/main/java/io/cutline/joinindex/build/KeyTranslator.java) has a new epoch of its origin shard. Until then that epoch's numbers are all aliases, and afterwards the old one's are, so both answer.
+The [`Keeper`](../joinindex/src/main/java/io/cutline/joinindex/build/ProjectionMaintainer.java) writes one slab afresh when its tail is long, or when the [`Learner`](../joinindex/src/main/java/io/cutline/joinindex/build/KeyTranslator.java) has a new epoch of its origin shard. Until then that epoch's numbers are all aliases, and afterwards the old one's are, so both answer.
 
 **Or as they are.** A node that lacks the numbers or the index declines. If the join is small, or its twins decline too, the join runs by its keys at the same cut. An export that is under way goes on so from its cursors ([`SpelledJoin`](../exec/src/main/java/io/cutline/exec/coordinator/SpelledJoin.java)). Keys that are computed, or whose every column is
 often repeated on the smaller side, always travel so. [`KeySet`](../plan/src/main/java/io/cutline/plan/physical/KeySet.java) has each form's size and cost. [`ScanRun`](../exec/src/main/java/io/cutline/exec/coordinator/ScanRun.java) sends the [`JoinTable`](../exec/src/main/java/io/cutline/exec/operator/JoinTable.java), and [`ColumnScanner`](../shard/src/main/java/io/cutline/shard/scan/ColumnScanner.java) looks its keys up in a projection, as it does those that pass a Bloom filter,

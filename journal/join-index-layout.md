@@ -4,7 +4,7 @@
 renewed that projection by sorting a second copy of all 286 million rows. A spike had shown another layout, at 21 CPU-ms a `spend`. It had fixed
 columns, `int`s for keys, no merging and no change of epoch. 886b2548 has the projection that this one replaced.
 
-All figures are from [`JoinIndexBenchmark`](../shard/src/test/java/io/cutline/joinindex/build/JoinIndexBenchmark.java) on five cores of a machine whose load was 80 to 175, so trust no difference under a tenth,
+All figures are from [`JoinIndexBenchmark`](../joinindex/src/test/java/io/cutline/joinindex/build/JoinIndexBenchmark.java) on five cores of a machine whose load was 80 to 175, so trust no difference under a tenth,
 and no latency. The raw lines are in [results/join-index-worker.txt](../results/join-index-worker.txt). They end with the batches that operators take, and leave out the operators.
 
 ## What was built
@@ -73,7 +73,7 @@ runs did, partly because a block there has dozens of entries, so small sets are 
 
 On six machines with 250 million orders each, no join went by numbers in nine minutes. The joins that waited for the index had filled the dictionaries' room with the
 suppliers' own domains, so learning stopped after 30 s. They had also had the orders' projection by text built three times, and 10 GB of columns cached. The benchmark has none of
-those, and had fitted. Since then [`Precedence`](../shard/src/main/java/io/cutline/joinindex/build/Precedence.java) takes the room from them, a large projection waits about as long as its build would take, and a large shard is
+those, and had fitted. Since then [`Precedence`](../joinindex/src/main/java/io/cutline/joinindex/build/Precedence.java) takes the room from them, a large projection waits about as long as its build would take, and a large shard is
 numbered at its second scan, not its seventeenth. That has been tested only at a small size.
 
 ## Left open

@@ -12,7 +12,7 @@ By estimate, a mean `spend` touches 550,000 lines and sums 1.3 million rows. Tha
 
 ## What was measured
 
-CPU-ms on one thread of a quiet machine, for 286 million orders after an hour of supplier changes. Each is the median of three runs of [`JoinIndexBenchmark`](../shard/src/test/java/io/cutline/joinindex/build/JoinIndexBenchmark.java),
+CPU-ms on one thread of a quiet machine, for 286 million orders after an hour of supplier changes. Each is the median of three runs of [`JoinIndexBenchmark`](../joinindex/src/test/java/io/cutline/joinindex/build/JoinIndexBenchmark.java),
 in turn with b6c57f5b and with only this entry's changes on top of that. Three JVMs ran side by side. Answers were checked, but for `idle` as two tasks before. Runs differed by up to a seventh, and by more for the newest rows.
 **Before, a join ended with batches of rows that operators had yet to take. After, it ends with totals or a bitmap.** The benchmark takes all of `top`'s groups, where a node leaves nearly all out.
 
@@ -52,7 +52,7 @@ A million keys against 8 shards took the worker 2.6 CPU-s, of which 58% was five
 
 The first version kept a bit for every known key for each batch, and did not charge for the keys that it sought: by estimate 100 to 350 MB a join, outside the pool. It keeps only the ids that pass, and charges for the rest.
 
-A key with more rows than a page was also read from the parts. A run has one key's rows in the order of their sequence numbers, so [`KeyInOrder`](../shard/src/main/java/io/cutline/joinindex/scan/KeyInOrder.java) pages through it.
+A key with more rows than a page was also read from the parts. A run has one key's rows in the order of their sequence numbers, so [`KeyInOrder`](../joinindex/src/main/java/io/cutline/joinindex/scan/KeyInOrder.java) pages through it.
 
 ## Other schemas
 
@@ -75,7 +75,7 @@ Untrained, `bank` refused 231 joins while it warmed up. **They were not compared
 ## One worker at the real size
 
 What one worker spends on 286 million orders, an hour of writes after the suppliers were numbered, from opening the sets to giving totals. It is the median of three runs on one thread of a quiet machine, with every answer checked.
-The program is [`JoinIndexBenchmark`](../shard/src/test/java/io/cutline/joinindex/build/JoinIndexBenchmark.java), with `-Dqueries=16`, or 6 for the last line.
+The program is [`JoinIndexBenchmark`](../joinindex/src/test/java/io/cutline/joinindex/build/JoinIndexBenchmark.java), with `-Dqueries=16`, or 6 for the last line.
 
 | CPU-ms | `spend` | `top` | `threeway` | `idle` | `search` | the newest 100 rows |
 | --- | ---: | ---: | ---: | ---: | ---: | ---: |

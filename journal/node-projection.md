@@ -30,7 +30,7 @@ A node now keeps one projection for each index and key, over all its shards of t
 
 ## At real size
 
-`RealSizeBenchmark` (now [`NodeBenchmark`](../shard/src/test/java/io/cutline/shard/store/NodeBenchmark.java)) on one virtual machine of 8 cores and 32 GB, with a heap of 16: eight shards of 8.3
+`RealSizeBenchmark` (now [`NodeBenchmark`](../joinindex/src/test/java/io/cutline/shard/store/NodeBenchmark.java)) on one virtual machine of 8 cores and 32 GB, with a heap of 16: eight shards of 8.3
 million orders, with domains drawn from 60 million. Ten minutes of writes lie on top, and the cut is behind the last. It times **only the store's scan of the orders**: looking up
 the keys, the filter, visibility and the batches. It leaves out the suppliers, the wire and the aggregate. Each figure is the mean of six queries, all
 checked by plain loops over the generator. Before (7789aef) and after alternated, two runs each. [The raw lines](../results/node-projection.txt).
