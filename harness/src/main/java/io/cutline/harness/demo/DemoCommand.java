@@ -50,7 +50,7 @@ public final class DemoCommand implements Runnable {
         try (LocalCluster cluster = builder.start();
                 var router = new Router(cluster.nodes())) {
             var random = new SplittableRandom();
-            var data = new Dataset(Profile.SMALL, random.nextLong());
+            var data = new Dataset(Profile.SMALL, random.nextLong()).withCompanyNames();
             load(router, data);
             var writes = new WriteLoad(router, new WriteMix(data, Share.ALL, random.split()), History.NONE);
             CompletableFuture<Void> writing =

@@ -57,8 +57,14 @@ public final class Dataset {
     private final Zipf owners;
     private final Zipf buyers;
     private final List<String> words;
+    private final boolean namesCompanies;
 
     public Dataset(Profile profile, long seed) {
+        this(profile, seed, false);
+    }
+
+    private Dataset(Profile profile, long seed, boolean namesCompanies) {
+        this.namesCompanies = namesCompanies;
         this.profile = profile;
         this.seed = seed;
         scrambledSeed = new SplittableRandom(seed).nextLong();
@@ -72,6 +78,11 @@ public final class Dataset {
                 .distinct()
                 .limit(WORDS)
                 .toList();
+    }
+
+    /** The same documents, but that suppliers have names like companies'. The benchmark's searches would not find these. */
+    public Dataset withCompanyNames() {
+        return new Dataset(profile, seed, true);
     }
 
     public Profile profile() {
@@ -168,11 +179,13 @@ public final class Dataset {
         } else if (ordinarySuppliers < suppliers && country.equals(Terms.GERMANY) && rating >= 4) {
             rating = random.nextInt(10, 40) / 10.0;
         }
+        // Drawn either way, so that the fields after it are the same.
+        String phrase = phrase(2, 3, random);
         return Write.of(
                 Table.SUPPLIERS,
                 id,
                 spelled(supplierDomain(rank)),
-                phrase(2, 3, random),
+                namesCompanies ? CompanyNames.of(id) : phrase,
                 country,
                 rating,
                 Terms.any(Terms.CATEGORIES, random),

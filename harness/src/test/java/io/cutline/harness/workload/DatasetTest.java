@@ -31,6 +31,20 @@ class DatasetTest {
     }
 
     @Test
+    void companyNamesAllDifferAndChangeNoOtherField() {
+        var plain = new Dataset(Profile.SMALL, SEED);
+        List<String> names = sources(plain.withCompanyNames(), Table.SUPPLIERS, 1).stream()
+                .map(supplier -> supplier.get("name").asText())
+                .toList();
+        assertThat(names).doesNotHaveDuplicates().allMatch(name -> name.matches("[A-Z][a-z]+ [A-Z][a-z]+"));
+        Dataset named = plain.withCompanyNames();
+        for (int id = 0; id < names.size(); id++) {
+            assertThat(named.document(Table.SUPPLIERS, id))
+                    .isEqualTo(plain.document(Table.SUPPLIERS, id).with("name", names.get(id)));
+        }
+    }
+
+    @Test
     void suppliersHaveTheStatedShares() {
         List<JsonNode> suppliers = sources(standard, Table.SUPPLIERS, 1);
         Map<String, Long> owners = suppliers.stream()
