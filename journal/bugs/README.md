@@ -384,3 +384,5 @@ Every wait has an end, and a query keeps its cut while it waits.
 - [`load` exited with 0 and did less than the file said (N10, N11, N13)](n10-load-succeeds-with-less-than-the-file.md)
 - [Text with a zero byte was sent as it is (N12)](n12-zero-byte-in-text.md)
 - [A prepared statement's literals moved with the session's zone](316-prepared-literals-move.md)
+- [A late field turned values into NULL (N3)](../late-fields.md#values-that-do-not-fit-n3)
+- [Changes and waits were acknowledged and not made](317-acknowledged-and-not-made.md)

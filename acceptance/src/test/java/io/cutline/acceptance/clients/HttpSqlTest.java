@@ -80,6 +80,18 @@ class HttpSqlTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            POST | /_sql | {"query": "SELECT 1", "explain_cut": "yes"} | true or false
+            GET | /_cluster/health?wait_for_active_shards=99 | `` | wait_for_status
+            PUT | /parts/_settings | {"number_of_shards": null} | is fixed
+            """)
+    void anOptionThatWouldBePassedOverIsRefused(String method, String path, String body, String reason) {
+        RestClient.Response refused = rest.send(method, path, body);
+        assertThat(refused.status()).isEqualTo(400);
+        assertThat(refused.body()).contains(reason);
+    }
+
     @Test
     void aWholeCutIsNotTakenForNoBound() {
         RestClient.Response refused = rest.post("/_sql", """

@@ -88,6 +88,10 @@ public final class ClusterEndpoints {
     }
 
     private Reply health(Request request) {
+        // Any request may carry it, but here it would be a wait that ends at once. Clients send 0 unasked.
+        if (!request.param("wait_for_active_shards").orElse("0").equals("0")) {
+            throw ErrorCode.BAD_REQUEST.error("health cannot wait for a number of shards: use wait_for_status");
+        }
         Health.Status wanted =
                 request.param("wait_for_status").map(ClusterEndpoints::status).orElse(Health.Status.RED);
         Health health = awaitHealth(wanted, request);

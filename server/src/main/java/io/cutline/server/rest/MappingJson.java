@@ -171,6 +171,7 @@ final class MappingJson {
             }
         }
         if (object.has("enabled") && !flag(object, "enabled", owner)) {
+            requireNoFieldWithin(path);
             dynamic.put(path, Mapping.Dynamic.FALSE);
             return;
         }
@@ -189,6 +190,7 @@ final class MappingJson {
                 fields.add(new Mapping.Field(name, FieldType.NESTED));
             }
             if (type.equals("object") || type.equals("nested")) {
+                requireSameKind(name, type, definition.has("type"));
                 addObject(name, definition.without("type"));
             } else {
                 addField(name, definition, Map.of());
@@ -197,6 +199,31 @@ final class MappingJson {
                 throw ErrorCode.BAD_DOCUMENT.error("a mapping may have at most ", Mapping.MAX_FIELDS, " fields");
             }
         }
+    }
+
+    /** A field is never taken away, so an object that has one cannot be kept in the source alone. */
+    private void requireNoFieldWithin(String path) {
+        existing.fields().stream()
+                .filter(field -> path.isEmpty() || (field.name() + '.').startsWith(path + '.'))
+                .findFirst()
+                .ifPresent(field -> {
+                    throw ErrorCode.BAD_REQUEST.error("field [", field.name(), "] is mapped, and cannot be disabled");
+                });
+    }
+
+    /** A nested field may be given more properties without its type. */
+    private void requireSameKind(String name, String type, boolean isStated) {
+        existing.field(name)
+                .filter(known -> known.type() != FieldType.NESTED || (isStated && type.equals("object")))
+                .ifPresent(known -> {
+                    throw ErrorCode.BAD_REQUEST.error(
+                            "field [",
+                            name,
+                            "] cannot be changed from ",
+                            known.type(),
+                            " to ",
+                            type.toUpperCase(Locale.ROOT));
+                });
     }
 
     /** @param inherited what a sub-field has from its parent */

@@ -69,8 +69,8 @@ final class SettingsJson {
                     " cannot be changed, since groups do not split or merge. Create an index with the number that you want,",
                     " and copy the documents to it");
         }
-        requireUnchanged(flat, SHARDS, now.shards());
-        requireUnchanged(flat, MAX_TERMS, now.maxTermsCount());
+        requireUnchanged(flat, SHARDS, now.shards(), IndexSettings.DEFAULT.shards());
+        requireUnchanged(flat, MAX_TERMS, now.maxTermsCount(), IndexSettings.DEFAULT.maxTermsCount());
         return flat.has(REPLICAS)
                 ? OptionalInt.of(integer(flat, REPLICAS, IndexSettings.DEFAULT.replicas()))
                 : OptionalInt.empty();
@@ -87,8 +87,9 @@ final class SettingsJson {
                 time.isNull() ? 0 : TimeValue.parse(GC_DELETES, time.asText()).toMillis());
     }
 
-    private static void requireUnchanged(ObjectNode flat, String name, int value) {
-        if (integer(flat, name, value) != value) {
+    /** @param usual what a null asks for */
+    private static void requireUnchanged(ObjectNode flat, String name, int value, int usual) {
+        if (flat.has(name) && integer(flat, name, usual) != value) {
             throw ErrorCode.BAD_REQUEST.error(name, " is fixed when an index is created");
         }
     }

@@ -63,6 +63,9 @@ public final class SqlEndpoint {
                 throw ErrorCode.BAD_REQUEST.error('"', key, "\" takes a single value, not an object or an array");
             }
         }
+        if (body.hasNonNull("explain_cut") && !body.get("explain_cut").asText().matches("true|false")) {
+            throw ErrorCode.BAD_REQUEST.error("\"explain_cut\" must be true or false");
+        }
         List<JsonNode> queries = body.has("queries") ? several(body) : List.of(body);
         queries.forEach(SqlEndpoint::check);
         // explain_cut gains each shard's sequence number, by which an answer can be checked. It is off because that
