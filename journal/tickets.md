@@ -78,3 +78,21 @@ leaves before those ahead of it, and no longer hold. `WaitingWriteTest` has a co
 Its first run failed in 8 of 90 seeds, and the fault was the model's: `ModelLog` let a leader's entries commit in any order. Raft does not, and the proof rests on that.
 
 `LateChangesTest` covers the metadata, and `repro/fixed/write_in_a_slow_link_outlives_its_client.py` stages all three on real processes.
+
+## The cost
+
+`repro/checks/hot_documents.py`, on three nodes that share eight cores, with six shards. The builds before and after took turns on a quiet machine, three runs each.
+CPU is that of all nodes, for each document. Every document ended as its last version said, and none was refused.
+
+| keys | CPU before, µs | after | calls sent back | median latency before, ms | after | p99 before | after |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| never the same; 120 bulks of 100 a second | 185, 187, 190 | 162, 176, 194 | 0% | 27 to 29 | 27 to 29 | 52 to 74 | 52 to 62 |
+| 60,000, evenly | 175, 196, 205 | 202, 208, 214 | 8% | 27 to 29 | 27 to 29 | 45 to 57 | 48 to 59 |
+| 60,000, by Zipf's law | 177, 179, 189 | 200, 227, 230 | 68% | 27 to 29 | 28 to 29 | 41 to 54 | 47 to 63 |
+| one; 1,500 single writes a second | 1,290, 1,368, 1,504 | 1,197, 1,384, 1,576 | 75% | 34 to 37 | 35 to 37 | 63 to 113 | 61 to 128 |
+
+So the check and the look cost less than the noise, and a hot key keeps its rate. **Uneven keys cost 27% more CPU at this load,** and even ones 6%.
+A call here has only 17 documents, and the cores are mostly idle, so the likely cost is the threads that a confirmation wakes: two timers at the leader, the look, and the call itself.
+That was not profiled, and nothing was measured at capacity, where calls are larger. On three cores, one run of the uneven keys at a third of the rate had 14% more CPU, and a median of 25 ms against 19.
+
+In simulation, 40 nodes that each write one document 100 times a second get every write in within 150 ms.
