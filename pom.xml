@@ -20,6 +20,7 @@
     <module>net</module>
     <module>raft</module>
     <module>cluster</module>
+    <module>ingest</module>
     <module>cut</module>
     <module>snapshot</module>
     <module>plan</module>
@@ -107,6 +108,11 @@
       <dependency>
         <groupId>io.cutline</groupId>
         <artifactId>cutline-cut</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.cutline</groupId>
+        <artifactId>cutline-ingest</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -91,6 +91,7 @@ Every entry is listed below by subject, with the earlier or more basic ones firs
 
 - [Resending a write whose leader fell silent](resending-writes.md)
 - [Tickets: a failed write never replaces a later one](tickets.md)
+- [One door for writes](one-door-for-writes.md)
 - [Group commit](group-commit.md)
 - [Floods of writes](write-floods.md)
 - [Sustained writes](sustained-writes.md)

@@ -18,6 +18,10 @@
     </dependency>
     <dependency>
       <groupId>io.cutline</groupId>
+      <artifactId>cutline-ingest</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.cutline</groupId>
       <artifactId>cutline-snapshot</artifactId>
     </dependency>
     <dependency>

@@ -202,6 +202,7 @@ Every wait has an end, and a query keeps its cut while it waits.
 - 114: [Settings were taken and ignored, and rare statements differed](114-settings-taken-and-ignored.md)
 - 121: [A request that had failed was applied over later ones](121-late-requests.md)
 - 122: [A deletion that its client gave up removed the next index of that name](122-abandoned-delete.md)
+- 286: [A bulk that brought a new field forgot its client](286-bulk-with-a-new-field-forgets-its-client.md)
 - 123: [A late message ended a move, and the only replica was dropped](123-late-settle.md)
 - 124: [A backup could not be restored if a nested field had `dynamic`](124-backup-of-nested-rule.md)
 - 125: [A backup's mapping was older than its cut](125-backup-older-than-its-cut.md)

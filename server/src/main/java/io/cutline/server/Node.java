@@ -12,6 +12,7 @@ import io.cutline.cut.CutService;
 import io.cutline.cut.named.NamedCuts;
 import io.cutline.exec.coordinator.EngineSettings;
 import io.cutline.exec.coordinator.QueryEngine;
+import io.cutline.ingest.Ingest;
 import io.cutline.joinindex.SlabJoinIndexProvider;
 import io.cutline.metadata.IndexInfo;
 import io.cutline.server.http.Authenticator;
@@ -29,6 +30,7 @@ import io.cutline.server.rest.ConsoleEndpoints;
 import io.cutline.server.rest.CutEndpoints;
 import io.cutline.server.rest.DocumentEndpoints;
 import io.cutline.server.rest.HistoryEndpoints;
+import io.cutline.server.rest.IndexDefinition;
 import io.cutline.server.rest.IndexEndpoints;
 import io.cutline.server.rest.QueryEndpoints;
 import io.cutline.server.rest.ReadyEndpoints;
@@ -245,12 +247,13 @@ public final class Node implements AutoCloseable {
         new TemplateEndpoints(cluster.catalog(), cluster.admin()).addTo(router);
         new SnapshotEndpoints(snapshots).addTo(router);
         new AliasEndpoints(cluster.catalog(), cluster.admin(), cuts).addTo(router);
-        var documents = new DocumentEndpoints(cluster.catalog(), cluster.documents(), cluster.admin(), cuts);
+        var ingest =
+                new Ingest(cluster.catalog(), cluster.documents(), cluster.admin(), IndexDefinition::fromTemplates);
+        var documents = new DocumentEndpoints(cluster.catalog(), cluster.documents(), ingest, cuts);
         documents.addTo(router);
         new SearchEndpoints(cluster.catalog(), clientSessions(directory), cluster.documents(), cluster.admin(), cuts)
                 .addTo(router, documents::count);
-        new BulkEndpoint(cluster.catalog(), cluster.documents(), cluster.admin(), cuts, meters)
-                .addTo(router, config.data().resolve("spill"));
+        new BulkEndpoint(ingest, cuts, meters).addTo(router, config.data().resolve("spill"));
         new ConsoleEndpoints(config.name(), cuts::ageMillis).addTo(router);
         new SqlEndpoint(clientSessions(directory)).addTo(router);
         new QueryEndpoints(sessions.activity(), sessions.everywhere()).addTo(router);

@@ -3,11 +3,13 @@ package io.cutline.server.rest;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
-import io.cutline.cluster.write.Documents;
 import io.cutline.core.CutlineException;
 import io.cutline.cut.CutService;
-import io.cutline.metadata.Admin;
-import io.cutline.metadata.MetadataView;
+import io.cutline.ingest.BulkRoom;
+import io.cutline.ingest.BulkWrites;
+import io.cutline.ingest.Ingest;
+import io.cutline.ingest.RestoreClaim;
+import io.cutline.ingest.WriteOutcome;
 import io.cutline.server.http.Json;
 import io.cutline.server.http.Reply;
 import io.cutline.server.http.Request;
@@ -40,27 +42,13 @@ public final class BulkEndpoint {
     /** For its part, and the failure that it keeps if there is no such index. */
     private static final int BYTES_PER_NAME = 2048;
 
-    private final Documents documents;
-    private final BulkWrites.Sender sender;
-    private final WriteTargets targets;
+    private final Ingest ingest;
     private final CutService cuts;
     private final Counter refusedItems;
 
-    public BulkEndpoint(MetadataView catalog, Documents documents, Admin admin, CutService cuts, MeterRegistry meters) {
-        this(catalog, documents, (index, writes, share) -> documents.write(index, writes, share), admin, cuts, meters);
-    }
-
-    BulkEndpoint(
-            MetadataView catalog,
-            Documents documents,
-            BulkWrites.Sender sender,
-            Admin admin,
-            CutService cuts,
-            MeterRegistry meters) {
-        this.sender = sender;
+    public BulkEndpoint(Ingest ingest, CutService cuts, MeterRegistry meters) {
         refusedItems = meters.counter("cutline.bulk.items.refused");
-        this.targets = new WriteTargets(catalog, documents, admin);
-        this.documents = documents;
+        this.ingest = ingest;
         this.cuts = cuts;
     }
 
@@ -73,21 +61,21 @@ public final class BulkEndpoint {
                 "/_bulk",
                 endpoint,
                 "refresh",
-                RestoreKey.NAME,
-                RestoreKey.EARLIER_ZONES,
-                ImportRounds.NAME);
+                WriteRequests.RESTORE_KEY,
+                RestoreClaim.EARLIER_ZONES,
+                WriteRequests.IMPORT_ROUND);
         writers.add(
                 "POST PUT",
                 "/{index}/_bulk",
                 endpoint,
                 "refresh",
-                RestoreKey.NAME,
-                RestoreKey.EARLIER_ZONES,
-                ImportRounds.NAME);
+                WriteRequests.RESTORE_KEY,
+                RestoreClaim.EARLIER_ZONES,
+                WriteRequests.IMPORT_ROUND);
     }
 
     /** @param items writes the result of each */
-    private record Outcome(BulkWrites writes, IOConsumer<JsonGenerator> items) {}
+    private record Outcome(BulkItems writes, IOConsumer<JsonGenerator> items) {}
 
     Reply bulk(Request request) {
         long startNanos = System.nanoTime();
@@ -99,9 +87,9 @@ public final class BulkEndpoint {
         Outcome outcome = BulkSlices.exceeds(request.content(), request.memory().partBytes())
                 ? inSlices(request)
                 : atOnce(request);
-        boolean unseen =
-                refresh && !Refresh.await(cuts, outcome.writes.indices()).isEmpty();
-        refusedItems.increment((double) outcome.writes.refused());
+        boolean unseen = refresh
+                && !Refresh.await(cuts, outcome.writes.valid().indices()).isEmpty();
+        refusedItems.increment((double) outcome.writes.valid().refused());
         return reply(startNanos, outcome.writes.hasErrors(), unseen, outcome.items);
     }
 
@@ -120,18 +108,13 @@ public final class BulkEndpoint {
     }
 
     private Outcome atOnce(Request request) {
-        BulkRoom room = new BulkRoom(documents);
+        BulkRoom room = ingest.newRoom();
         List<BulkItem> items =
                 BulkParser.parse(request.body(), request.segment("index"), request.memory(), room::count);
         // The items have copies of their documents, and take over the charge.
         request.content().discard();
-        var writes = new BulkWrites(sender, targets, request, room, creatingAmong(items));
-        writes.send(items);
-        return new Outcome(writes, json -> {
-            for (BulkItem item : items) {
-                writes.writeItem(json, item);
-            }
-        });
+        var writes = new BulkItems(ingest.beginBulk(WriteRequests.of(request), room, creatingAmong(items)));
+        return new Outcome(writes, writes.send(items));
     }
 
     /** The body is read twice, so that what refuses the whole request, even a lack of memory, does so before anything is applied. */
@@ -146,13 +129,13 @@ public final class BulkEndpoint {
                         chargedBytes[0] = bytes;
                     }
                 });
-        BulkWrites writes = survey(request, reading.get());
-        writes.putOffSlowWrites(sliceBytes / 4);
+        BulkItems writes = new BulkItems(survey(request, reading.get()));
+        writes.valid().putOffSlowWrites(sliceBytes / 4);
         Spool results = request.content().companion(sliceBytes / 2);
         Spool lateResults = request.content().companion(sliceBytes / 4);
         try {
             sendAll(request, reading.get(), writes, () -> true, results);
-            if (writes.stopPuttingOff()) {
+            if (writes.valid().stopPuttingOff()) {
                 try (JsonParser earlier = unpacked(results)) {
                     sendAll(request, reading.get(), writes, () -> nextWasPutOff(earlier), lateResults);
                 }
@@ -186,7 +169,7 @@ public final class BulkEndpoint {
 
     /** @param takesNext is asked once for each item */
     private static void sendAll(
-            Request request, BulkSlices slices, BulkWrites writes, IOBooleanSupplier takesNext, Spool results)
+            Request request, BulkSlices slices, BulkItems writes, IOBooleanSupplier takesNext, Spool results)
             throws IOException {
         try (Deflater deflater = new Deflater(Deflater.BEST_SPEED)) {
             var packed = new DeflaterOutputStream(results, deflater);
@@ -201,7 +184,7 @@ public final class BulkEndpoint {
     }
 
     private BulkWrites survey(Request request, BulkSlices slices) {
-        BulkRoom room = new BulkRoom(documents);
+        BulkRoom room = ingest.newRoom();
         Set<String> names = new HashSet<>();
         ObjIntConsumer<String> tally = (name, bytes) -> {
             if (names.add(name)) {
@@ -218,11 +201,11 @@ public final class BulkEndpoint {
             request.client().checkpoint();
             items = slices.next(tally);
         }
-        return new BulkWrites(sender, targets, request, room, creating);
+        return ingest.beginBulk(WriteRequests.of(request), room, creating);
     }
 
     private static boolean sendNext(
-            BulkSlices slices, BulkWrites writes, IOBooleanSupplier takesNext, JsonGenerator results)
+            BulkSlices slices, BulkItems writes, IOBooleanSupplier takesNext, JsonGenerator results)
             throws IOException {
         List<BulkItem> slice = slices.next((_, _) -> {});
         List<BulkItem> items = new ArrayList<>();
@@ -231,17 +214,14 @@ public final class BulkEndpoint {
                 items.add(item);
             }
         }
-        writes.send(items);
-        for (BulkItem item : items) {
-            writes.writeItem(results, item);
-        }
+        writes.send(items).accept(results);
         return !slice.isEmpty();
     }
 
     private static Set<String> creatingAmong(List<BulkItem> items) {
         Set<String> names = new HashSet<>();
         for (BulkItem item : items) {
-            if (item instanceof BulkItem.Valid valid && WriteTargets.createsIndex(valid.write())) {
+            if (item instanceof BulkItem.Valid valid && valid.named().createsIndex()) {
                 names.add(valid.index());
             }
         }
@@ -253,7 +233,7 @@ public final class BulkEndpoint {
      * own 429, since sinks send only those again, and end at a request's.
      */
     private Optional<IOConsumer<JsonGenerator>> refuseUnparsed(Request request) {
-        BulkRoom room = new BulkRoom(documents);
+        BulkRoom room = ingest.newRoom();
         if (!BulkSkimmer.skim(request.content(), request.segment("index"), room::count)) {
             return Optional.empty();
         }
@@ -266,11 +246,7 @@ public final class BulkEndpoint {
         BulkSkimmer.forEachItem(request.content(), request.segment("index"), (action, index, id) -> {
             boolean isFirst = json.getOutputContext().getEntryCount() == 0;
             refusedItems.increment();
-            json.writeStartObject();
-            json.writeObjectFieldStart(action.label());
-            BulkWrites.writeRefused(json, index, id, isFirst ? first : others);
-            json.writeEndObject();
-            json.writeEndObject();
+            BulkItems.write(json, action, index, id, new WriteOutcome.NoIndex(isFirst ? first : others));
         });
     }
 }

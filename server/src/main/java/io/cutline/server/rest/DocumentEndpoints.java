@@ -12,7 +12,12 @@ import io.cutline.core.Glob;
 import io.cutline.core.access.Right;
 import io.cutline.core.cpu.Effort;
 import io.cutline.cut.CutService;
-import io.cutline.metadata.Admin;
+import io.cutline.ingest.IndexNames;
+import io.cutline.ingest.Ingest;
+import io.cutline.ingest.NamedWrite;
+import io.cutline.ingest.RestoreClaim;
+import io.cutline.ingest.WriteOutcome;
+import io.cutline.ingest.WriteRequest;
 import io.cutline.metadata.ClusterState;
 import io.cutline.metadata.IndexInfo;
 import io.cutline.metadata.MetadataView;
@@ -21,7 +26,6 @@ import io.cutline.server.http.Json;
 import io.cutline.server.http.Reply;
 import io.cutline.server.http.Request;
 import io.cutline.server.http.Router;
-import io.cutline.server.search.IndexNames;
 import io.cutline.server.search.SourceFilter;
 import io.cutline.server.search.Targets;
 import io.cutline.shard.DeletedId;
@@ -60,11 +64,11 @@ public final class DocumentEndpoints {
 
     private final MetadataView catalog;
     private final Documents documents;
-    private final WriteTargets targets;
+    private final Ingest ingest;
     private final CutService cuts;
 
-    public DocumentEndpoints(MetadataView catalog, Documents documents, Admin admin, CutService cuts) {
-        this.targets = new WriteTargets(catalog, documents, admin);
+    public DocumentEndpoints(MetadataView catalog, Documents documents, Ingest ingest, CutService cuts) {
+        this.ingest = ingest;
         this.catalog = catalog;
         this.documents = documents;
         this.cuts = cuts;
@@ -94,8 +98,9 @@ public final class DocumentEndpoints {
         List<String> params = new ArrayList<>(List.of(more));
         params.addAll(List.of(
                 REFRESH,
-                RestoreKey.NAME,
-                ImportRounds.NAME,
+                WriteRequests.RESTORE_KEY,
+                RestoreClaim.EARLIER_ZONES,
+                WriteRequests.IMPORT_ROUND,
                 Conditions.IF_SEQ_NO,
                 Conditions.IF_TERM,
                 Conditions.VERSION,
@@ -114,17 +119,12 @@ public final class DocumentEndpoints {
 
     private Reply write(Action action, Request request) {
         boolean refresh = Refresh.isAskedFor(request);
-        Write write = ImportRounds.of(request)
-                .apply(action.toWrite(
-                        Optional.ofNullable(request.segment("id")),
-                        request.body(),
-                        Conditions.of(action, request::param)));
-        IndexInfo index = targets.withNewFields(
-                        request,
-                        targets.resolve(request, request.segment("index"), _ -> WriteTargets.createsIndex(write)),
-                        List.of(write))
-                .join();
-        WriteResult result = documents.write(index, List.of(write)).join().getFirst();
+        WriteRequest writer = WriteRequests.of(request);
+        Write write = action.toWrite(
+                Optional.ofNullable(request.segment("id")), request.body(), Conditions.of(action, request::param));
+        WriteOutcome.InIndex outcome = ingest.write(writer, new NamedWrite(request.segment("index"), write));
+        IndexInfo index = outcome.index();
+        WriteResult result = outcome.result();
         if (result instanceof WriteResult.Failed(ErrorCode code, String reason)) {
             throw code.error(reason);
         }

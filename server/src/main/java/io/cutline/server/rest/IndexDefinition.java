@@ -3,6 +3,7 @@ package io.cutline.server.rest;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutline.core.data.Mapping;
+import io.cutline.ingest.TemplateReader;
 import io.cutline.metadata.AliasChange;
 import io.cutline.metadata.IndexSettings;
 import io.cutline.metadata.IndexTemplate;
@@ -12,7 +13,7 @@ import io.cutline.server.http.Json;
 import java.util.List;
 
 /** What an index is created with. */
-record IndexDefinition(IndexSettings settings, Mapping mapping, List<AliasChange> aliases) {
+public record IndexDefinition(IndexSettings settings, Mapping mapping, List<AliasChange> aliases) {
     static final String[] PARTS = {"settings", "mappings", "aliases"};
     private static final String SPLITTING = "split_queries_on_whitespace";
 
@@ -23,6 +24,12 @@ record IndexDefinition(IndexSettings settings, Mapping mapping, List<AliasChange
                 Lists.map(templates, IndexDefinition::storedParts),
                 templates.stream().anyMatch(IndexTemplate::legacy),
                 request);
+    }
+
+    /** As a {@link TemplateReader}. */
+    public static TemplateReader.NewIndex fromTemplates(String index, List<IndexTemplate> templates) {
+        IndexDefinition made = of(index, templates, Json.object());
+        return new TemplateReader.NewIndex(made.settings(), made.mapping(), made.aliases());
     }
 
     /** What a template that is not yet stored would create. */

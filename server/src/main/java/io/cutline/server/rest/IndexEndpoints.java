@@ -10,6 +10,8 @@ import io.cutline.core.ErrorCode;
 import io.cutline.core.access.Right;
 import io.cutline.core.data.Mapping;
 import io.cutline.cut.named.NamedCuts;
+import io.cutline.ingest.IndexNames;
+import io.cutline.ingest.RestoreClaim;
 import io.cutline.metadata.Admin;
 import io.cutline.metadata.ClusterState;
 import io.cutline.metadata.Deletion;
@@ -19,7 +21,6 @@ import io.cutline.server.http.Json;
 import io.cutline.server.http.Reply;
 import io.cutline.server.http.Request;
 import io.cutline.server.http.Router;
-import io.cutline.server.search.IndexNames;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -52,9 +53,9 @@ public final class IndexEndpoints {
         Router admins = router.needing(Right.ADMIN);
         admins.add("PUT", "/{index}", this::create, "dry_run", "ignore_templates");
         readers.add("GET", "/{index}", request -> describe(request, "aliases", "mappings", "settings"));
-        admins.add("DELETE", "/{index}", this::delete, "uuid", "ignore_unavailable", RestoreKey.NAME);
+        admins.add("DELETE", "/{index}", this::delete, "uuid", "ignore_unavailable", WriteRequests.RESTORE_KEY);
         readers.add("GET", "/{index}/_mapping", request -> describe(request, "mappings"));
-        admins.add("PUT POST", "/{index}/_mapping", this::putMapping, RestoreKey.NAME);
+        admins.add("PUT POST", "/{index}/_mapping", this::putMapping, WriteRequests.RESTORE_KEY);
         readers.add("GET", "/{index}/_settings", request -> describe(request, "settings"));
         admins.add("PUT", "/{index}/_settings", this::putSettings, "force");
         admins.add("POST", "/{index}/_accept_data_loss", this::acceptDataLoss);
@@ -90,7 +91,7 @@ public final class IndexEndpoints {
         catalog.state()
                 .index(name)
                 .filter(made -> made.describeUnfinished().isPresent())
-                .ifPresent(made -> reply.put(RestoreKey.NAME, RestoreKey.of(made)));
+                .ifPresent(made -> reply.put(WriteRequests.RESTORE_KEY, RestoreClaim.keyOf(made)));
         return Reply.of(200, reply);
     }
 
@@ -118,8 +119,8 @@ public final class IndexEndpoints {
 
     private Reply delete(Request request) {
         String name = IndexNames.requireOne(request.segment("index"));
-        if (RestoreKey.isIn(request)) {
-            RestoreKey.requireFits(request, named(request, Right.ADMIN));
+        if (WriteRequests.restoreOf(request).isMade()) {
+            WriteRequests.restoreOf(request).requireFits(named(request, Right.ADMIN));
         }
         Optional<UUID> named = request.uuid("uuid");
         try {
@@ -167,7 +168,7 @@ public final class IndexEndpoints {
         ObjectNode body = request.json();
         Map<String, Mapping> additions = new LinkedHashMap<>();
         for (IndexInfo index : allNamed(request, Right.ADMIN)) {
-            RestoreKey.requireFits(request, index);
+            WriteRequests.restoreOf(request).requireFits(index);
             additions.put(index.name(), MappingJson.parse(body.deepCopy(), index.mapping()));
         }
         List<String> indices = List.copyOf(additions.keySet());
@@ -221,7 +222,7 @@ public final class IndexEndpoints {
         keepDeletes.ifPresent(millis -> admin.keepDeletes(index.name(), millis).join());
         if (keepDeletes.orElse(0) == Mapping.WHILE_IMPORTED.toMillis()) {
             int round = admin.beginImportRound(index, 0).join();
-            return Reply.of(200, Json.object().put("acknowledged", true).put(ImportRounds.NAME, round));
+            return Reply.of(200, Json.object().put("acknowledged", true).put(WriteRequests.IMPORT_ROUND, round));
         }
         return Reply.acknowledged();
     }

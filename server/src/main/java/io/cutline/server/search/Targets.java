@@ -8,6 +8,7 @@ import io.cutline.core.access.Right;
 import io.cutline.core.data.FieldType;
 import io.cutline.core.data.Mapping;
 import io.cutline.cut.Cut;
+import io.cutline.ingest.IndexNames;
 import io.cutline.metadata.ClusterState;
 import io.cutline.metadata.FormerNames;
 import io.cutline.metadata.IndexInfo;

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.cutline.cluster.write.Documents;
 import io.cutline.core.access.Caller;
 import io.cutline.core.data.Mapping;
+import io.cutline.ingest.Ingest;
 import io.cutline.metadata.AliasWrites;
 import io.cutline.metadata.ClusterState;
 import io.cutline.metadata.GroupInfo;
@@ -73,7 +74,8 @@ class BulkEndpointTest {
         }
         sim.run(Duration.ofMillis(500));
         known = ClusterState.EMPTY;
-        endpoint = new BulkEndpoint(catalog, documents, null, null, new SimpleMeterRegistry());
+        endpoint = new BulkEndpoint(
+                new Ingest(catalog, documents, null, IndexDefinition::fromTemplates), null, new SimpleMeterRegistry());
     }
 
     @Test

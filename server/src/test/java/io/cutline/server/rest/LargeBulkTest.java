@@ -8,6 +8,7 @@ import io.cutline.cluster.write.Documents;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.FieldType;
 import io.cutline.core.data.Mapping;
+import io.cutline.ingest.Ingest;
 import io.cutline.metadata.Admin;
 import io.cutline.metadata.AliasWrites;
 import io.cutline.metadata.ClusterState;
@@ -95,13 +96,9 @@ class LargeBulkTest {
         var meters = new SimpleMeterRegistry();
         Router router = new Router();
         Documents documents = new Documents(door, door, new PeerHealth(door, door), catalog);
+        Admin admin = Reflection.newProxy(Admin.class, (_, _, _) -> mapped);
         new BulkEndpoint(
-                        catalog,
-                        documents,
-                        this::save,
-                        Reflection.newProxy(Admin.class, (_, _, _) -> mapped),
-                        null,
-                        meters)
+                        new Ingest(catalog, documents, admin, IndexDefinition::fromTemplates, this::save), null, meters)
                 .addTo(router, folder.resolve("spill"));
         port = ports.listen(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),

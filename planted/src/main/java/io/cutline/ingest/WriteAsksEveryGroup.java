@@ -1,4 +1,4 @@
-package io.cutline.server.rest;
+package io.cutline.ingest;
 
 import io.cutline.cluster.write.Documents;
 import io.cutline.metadata.IndexInfo;
@@ -12,12 +12,7 @@ import java.util.concurrent.CompletableFuture;
 public final class WriteAsksEveryGroup {
     private WriteAsksEveryGroup() {}
 
-    @StandIn(in = DocumentEndpoints.class)
-    static CompletableFuture<List<WriteResult>> write(Documents documents, IndexInfo index, List<Write> writes) {
-        return write(documents, index, writes, 1);
-    }
-
-    @StandIn(in = BulkEndpoint.class)
+    @StandIn(in = Ingest.class)
     static CompletableFuture<List<WriteResult>> write(
             Documents documents, IndexInfo index, List<Write> writes, double share) {
         CompletableFuture<List<WriteResult>> written = documents.write(index, writes, share);

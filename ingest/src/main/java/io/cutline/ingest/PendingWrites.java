@@ -1,4 +1,4 @@
-package io.cutline.server.rest;
+package io.cutline.ingest;
 
 import com.google.common.hash.BloomFilter;
 import io.cutline.core.CutlineException;

@@ -1,17 +1,14 @@
-package io.cutline.server.rest;
+package io.cutline.ingest;
 
-import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Iterators;
 import com.google.common.hash.BloomFilter;
 import com.google.common.hash.Funnels;
-import io.cutline.cluster.write.Documents;
 import io.cutline.core.CutlineException;
 import io.cutline.core.access.Right;
 import io.cutline.metadata.IndexInfo;
-import io.cutline.server.http.Request;
 import io.cutline.shard.Write;
 import io.cutline.shard.WriteResult;
-import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -30,25 +27,18 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Future;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
-/** Sends one bulk's items, all at once or a slice at a time. Each index gets a slice's writes in one call, and the calls run side by side. */
-final class BulkWrites {
-    /** As {@link Documents#write(IndexInfo, List, double)}. */
-    interface Sender {
-        CompletableFuture<List<WriteResult>> write(IndexInfo index, List<Write> writes, double share);
-    }
-
+/** Sends one bulk's writes, all at once or a slice at a time. Each index gets a slice's writes in one call, and the calls run side by side. */
+public final class BulkWrites {
     /** A document that shares its bit with another only shares that one's refusal. */
     private static final int ID_BITS = 1 << 18;
 
-    private final Sender documents;
+    private final Ingest.Sender documents;
     private final WriteTargets targets;
-    private final Request request;
+    private final WriteRequest request;
     private final BulkRoom room;
     private final Predicate<String> mayCreate;
-    private final UnaryOperator<Write> inItsRound;
     private final Map<String, Part> parts = new HashMap<>();
     private final Map<UUID, Part> byIndex = new LinkedHashMap<>();
 
@@ -65,38 +55,32 @@ final class BulkWrites {
     private boolean errors;
     private long refused;
 
-    /** @param room has counted all the bulk's items */
-    BulkWrites(Sender documents, WriteTargets targets, Request request, BulkRoom room, Set<String> creating) {
+    BulkWrites(
+            Ingest.Sender documents, WriteTargets targets, WriteRequest request, BulkRoom room, Set<String> creating) {
         this.documents = documents;
         this.targets = targets;
         this.request = request;
         this.room = room;
         mayCreate = WriteTargets.creationsOf(creating);
-        inItsRound = ImportRounds.of(request);
     }
 
-    /** From now on, {@link #writeItem} gives null for a write that would keep later slices waiting for its new field. */
-    void putOffSlowWrites(long memoryBytes) {
+    /** From now on, a write that would keep later slices waiting for its new field is {@link WriteOutcome.PutOff}. */
+    public void putOffSlowWrites(long memoryBytes) {
         int bytesEach = 4;
         putOff = Optional.of(Suppliers.memoize(
                 () -> BloomFilter.create(Funnels.unencodedCharsFunnel(), memoryBytes / bytesEach, 1e-6)));
     }
 
     /** Says whether any may have been. Only those are to be sent from now on. */
-    boolean stopPuttingOff() {
+    public boolean stopPuttingOff() {
         putOff = Optional.empty();
         return byIndex.values().stream().anyMatch(part -> part.hasPutOff);
     }
 
-    /** Returns once each has its result. */
-    void send(List<BulkItem> items) {
+    /** Returns once each has its outcome. Those are given in order, and must be read before the next slice is sent. */
+    public Iterator<WriteOutcome> send(List<NamedWrite> items) {
         Set<Part> used = new LinkedHashSet<>();
-        for (BulkItem item : items) {
-            switch (item) {
-                case BulkItem.Valid valid -> used.add(parts.computeIfAbsent(valid.index(), this::partFor));
-                case BulkItem.Invalid _ -> errors = true;
-            }
-        }
+        items.forEach(item -> used.add(parts.computeIfAbsent(item.name(), this::partFor)));
         deal(items);
         if (!begun) {
             // Not sooner: on a busy node hundreds of bulks could find room at once, before any of them is under way.
@@ -105,25 +89,26 @@ final class BulkWrites {
         }
         used.forEach(Part::send);
         used.forEach(Part::await);
+        return Iterators.transform(
+                items.iterator(), item -> parts.get(item.name()).nextOutcome());
     }
 
     /** One name of an index may fail while another works. No write may pass such a failed one, whose second try would undo it. */
-    private void deal(List<BulkItem> items) {
+    private void deal(List<NamedWrite> items) {
         Map<String, WriteResult> failures = new HashMap<>();
         unresolvedNames.forEach(
                 (name, failure) -> failures.put(targets.documents().likelyTarget(name), failure));
-        for (BulkItem item : items) {
-            if (item instanceof BulkItem.Valid(var _, String name, Write write)) {
-                Part part = parts.get(name);
-                if (unresolvedNames.containsKey(name)) {
-                    unresolvedIds.set(bitOf(write));
-                } else if (!failures.isEmpty() && unresolvedIds.get(bitOf(write))) {
-                    part.index
-                            .map(index -> failures.get(index.name()))
-                            .ifPresent(failure -> part.unsent.put(part.writes.size(), failure));
-                }
-                part.add(inItsRound.apply(write));
+        for (NamedWrite item : items) {
+            Write write = item.write();
+            Part part = parts.get(item.name());
+            if (unresolvedNames.containsKey(item.name())) {
+                unresolvedIds.set(bitOf(write));
+            } else if (!failures.isEmpty() && unresolvedIds.get(bitOf(write))) {
+                part.index
+                        .map(index -> failures.get(index.name()))
+                        .ifPresent(failure -> part.unsent.put(part.writes.size(), failure));
             }
+            part.add(request.inItsRound(write));
         }
     }
 
@@ -131,16 +116,16 @@ final class BulkWrites {
         return Math.floorMod(write.id().hashCode(), ID_BITS);
     }
 
-    boolean hasErrors() {
+    public boolean hasErrors() {
         return errors;
     }
 
-    /** How many items are worth sending again. */
-    long refused() {
+    /** How many writes are worth sending again. */
+    public long refused() {
         return refused;
     }
 
-    List<IndexInfo> indices() {
+    public List<IndexInfo> indices() {
         return byIndex.values().stream().flatMap(part -> part.index.stream()).toList();
     }
 
@@ -158,42 +143,6 @@ final class BulkWrites {
             }
             return part;
         }
-    }
-
-    /** For each of the items that were sent last, in their order. */
-    void writeItem(JsonGenerator json, BulkItem item) throws IOException {
-        if (putOff.isPresent()
-                && item instanceof BulkItem.Valid valid
-                && parts.get(valid.index()).skipPutOff()) {
-            json.writeNull();
-            return;
-        }
-        json.writeStartObject();
-        json.writeObjectFieldStart(item.action().label());
-        switch (item) {
-            case BulkItem.Invalid(var _, String index, String id, var failure) ->
-                writeRefused(json, index, id, failure);
-            case BulkItem.Valid(var _, String index, Write write) -> {
-                Part part = parts.get(index);
-                WriteResult result = part.nextResult();
-                if (result instanceof WriteResult.Failed failure && part.index.isEmpty()) {
-                    writeRefused(json, index, write.id(), failure);
-                } else {
-                    WriteJson.fields(json, part.index.orElseThrow(), write.id(), result);
-                    json.writeNumberField("status", WriteJson.status(result));
-                }
-            }
-        }
-        json.writeEndObject();
-        json.writeEndObject();
-    }
-
-    static void writeRefused(JsonGenerator json, String index, String id, WriteResult.Failed failure)
-            throws IOException {
-        json.writeStringField("_index", index == null ? "" : index);
-        json.writeStringField("_id", id);
-        json.writeNumberField("status", WriteJson.status(failure));
-        WriteJson.error(json, failure);
     }
 
     /** The writes of one request to one index. A failure here is each write's own, and never the request's. */
@@ -289,12 +238,14 @@ final class BulkWrites {
             return index.orElseThrow().shardOf(write.id());
         }
 
-        boolean skipPutOff() {
-            return PendingWrites.PUT_OFF.equals(unreported.peek()) && unreported.poll() != null;
-        }
-
-        WriteResult nextResult() {
-            return unreported.remove();
+        WriteOutcome nextOutcome() {
+            WriteResult result = unreported.remove();
+            if (putOff.isPresent() && PendingWrites.PUT_OFF.equals(result)) {
+                return new WriteOutcome.PutOff();
+            }
+            return index.isPresent()
+                    ? new WriteOutcome.InIndex(index.get(), result)
+                    : new WriteOutcome.NoIndex((WriteResult.Failed) result);
         }
     }
 }

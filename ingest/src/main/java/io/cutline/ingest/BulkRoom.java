@@ -1,4 +1,4 @@
-package io.cutline.server.rest;
+package io.cutline.ingest;
 
 import io.cutline.cluster.write.Documents;
 import io.cutline.core.CutlineException;
@@ -12,7 +12,7 @@ import java.util.Optional;
  * <p>An index that has none refuses its own items. If hardly anything else is left, the rest may be refused with them, which
  * spares a flood its parsing.
  */
-final class BulkRoom {
+public final class BulkRoom {
     /** This little is taken beside a flood of bulks, like a single write: refusing it would cost nearly as much. */
     private static final int LIGHT_BYTES = 1 << 10;
 
@@ -32,13 +32,14 @@ final class BulkRoom {
         this.documents = documents;
     }
 
-    void count(String name, int bytes) {
+    /** Counts one write. */
+    public void count(String name, int bytes) {
         bytesByIndex.merge(indexByName.computeIfAbsent(name, documents::likelyTarget), bytes, Integer::sum);
         allBytes += bytes;
     }
 
     /** Once all items are counted. Gives a refusal if nearly all are refused. */
-    Optional<CutlineException> ask() {
+    public Optional<CutlineException> ask() {
         int lightBytes = bytesByIndex.values().stream()
                 .filter(bytes -> bytes <= LIGHT_BYTES)
                 .reduce(0, Integer::sum);

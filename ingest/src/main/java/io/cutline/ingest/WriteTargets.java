@@ -1,4 +1,4 @@
-package io.cutline.server.rest;
+package io.cutline.ingest;
 
 import com.google.common.collect.ImmutableMap;
 import io.cutline.cluster.write.Documents;
@@ -12,9 +12,6 @@ import io.cutline.metadata.ClusterState;
 import io.cutline.metadata.IndexInfo;
 import io.cutline.metadata.IndexTemplate;
 import io.cutline.metadata.MetadataView;
-import io.cutline.server.http.Json;
-import io.cutline.server.http.Request;
-import io.cutline.server.search.IndexNames;
 import io.cutline.shard.Write;
 import io.cutline.shard.document.NewFields;
 import java.time.Duration;
@@ -29,7 +26,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** What comes before writes are sent: finding their index or making it from a template, and mapping their new fields if it is dynamic. */
-record WriteTargets(MetadataView catalog, Documents documents, Admin admin) {
+record WriteTargets(MetadataView catalog, Documents documents, Admin admin, TemplateReader templateReader) {
     /** A document is decoded to be parsed, and a long string in it passes through more buffers. */
     private static final int WORKING_BYTES_PER_BYTE = 6;
 
@@ -40,36 +37,27 @@ record WriteTargets(MetadataView catalog, Documents documents, Admin admin) {
     private static final int MOST_CREATED_BY_A_BULK = 16;
 
     /** @param mayCreate is asked only if the index is not there yet, and a template matches it */
-    IndexInfo resolve(Request request, String name, Predicate<String> mayCreate) {
+    IndexInfo resolve(WriteRequest request, String name, Predicate<String> mayCreate) {
         request.caller().require(Right.WRITE, name);
         IndexNames.requireOne(name);
         IndexInfo index;
         try {
             index = documents.resolveForWrites(name).join();
         } catch (CompletionException e) {
-            if (RestoreKey.isIn(request)
+            if (request.restore().isMade()
                     || !bringAbout(request, name, CutlineException.of(e).code(), mayCreate)) {
                 throw e;
             }
             index = documents.resolveForWrites(name).join();
         }
-        if (!index.isWhole() && !RestoreKey.isIn(request)) {
+        if (!index.isWhole() && !request.restore().isMade()) {
             // This node may have missed the end of the restore.
             catalog.sync().join();
             index = documents.resolveForWrites(name).join();
         }
         request.caller().requireBehind(name, Right.WRITE, index.name());
-        RestoreKey.requireMayWrite(request, index);
+        request.restore().requireMayWrite(index);
         return index;
-    }
-
-    /** Whether it could leave a document in an empty index, or a tombstone that a later write must respect. */
-    static boolean createsIndex(Write write) {
-        return switch (write) {
-            case Write.Update update -> update.upsert().isPresent();
-            case Write.Delete delete -> delete.external().isPresent();
-            default -> true;
-        };
     }
 
     /** The {@code mayCreate} of one bulk. It throws once it has said yes too often. */
@@ -89,7 +77,7 @@ record WriteTargets(MetadataView catalog, Documents documents, Admin admin) {
     }
 
     /** False if nobody is creating the index, and no template asks for it. The failed look-up has brought this node's metadata up to date. */
-    private boolean bringAbout(Request request, String name, ErrorCode failure, Predicate<String> mayCreate) {
+    private boolean bringAbout(WriteRequest request, String name, ErrorCode failure, Predicate<String> mayCreate) {
         ClusterState state = catalog.state();
         List<IndexTemplate> templates = IndexTemplate.applying(state.templates(), name);
         Optional<IndexInfo> begun = state.writeIndexOf(name);
@@ -107,8 +95,8 @@ record WriteTargets(MetadataView catalog, Documents documents, Admin admin) {
         return true;
     }
 
-    private void create(Request request, String name, List<IndexTemplate> templates) {
-        IndexDefinition index = IndexDefinition.of(name, templates, Json.object());
+    private void create(WriteRequest request, String name, List<IndexTemplate> templates) {
+        TemplateReader.NewIndex index = templateReader.read(name, templates);
         try {
             admin.createIndex(name, index.settings(), index.mapping(), index.aliases())
                     .join();
@@ -132,7 +120,7 @@ record WriteTargets(MetadataView catalog, Documents documents, Admin admin) {
      * Of writers that bring one new field at once, the first to reach the metadata decides its type. Each then sends its writes
      * with a mapping that has the field, so no group has to be told of it beforehand.
      */
-    CompletableFuture<IndexInfo> withNewFields(Request request, IndexInfo index, List<Write> writes) {
+    CompletableFuture<IndexInfo> withNewFields(WriteRequest request, IndexInfo index, List<Write> writes) {
         if (!index.mapping().dynamic().containsValue(Mapping.Dynamic.TRUE)) {
             return CompletableFuture.completedFuture(index);
         }
@@ -149,16 +137,16 @@ record WriteTargets(MetadataView catalog, Documents documents, Admin admin) {
                 .thenApply(wider -> audited(request, wider, offered.get()));
     }
 
-    void coverSearchForFields(Request request, List<Write> writes) {
+    void coverSearchForFields(WriteRequest request, List<Write> writes) {
         long widest = writes.stream()
                 .flatMap(write -> write.sources().stream())
                 .mapToLong(source -> source.length)
                 .max()
                 .orElse(0);
-        request.memory().coverWork(WORKING_BYTES_PER_BYTE * widest);
+        request.coverWork().accept(WORKING_BYTES_PER_BYTE * widest);
     }
 
-    private static IndexInfo audited(Request request, IndexInfo wider, List<Mapping.Field> found) {
+    private static IndexInfo audited(WriteRequest request, IndexInfo wider, List<Mapping.Field> found) {
         String mapped = found.stream()
                 .map(Mapping.Field::name)
                 .filter(field -> wider.mapping().field(field).isPresent())

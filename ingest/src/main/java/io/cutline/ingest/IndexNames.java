@@ -1,9 +1,9 @@
-package io.cutline.server.search;
+package io.cutline.ingest;
 
 import io.cutline.core.ErrorCode;
 import java.util.List;
 
-/** What a path says in place of an index. A form that is not served is refused, and never taken for a name that nothing has. */
+/** What a client says in place of an index. A form that is not served is refused, and never taken for a name that nothing has. */
 public final class IndexNames {
     private static final int MOST = 1024;
 

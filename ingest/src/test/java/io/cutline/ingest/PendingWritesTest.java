@@ -1,4 +1,4 @@
-package io.cutline.server.rest;
+package io.cutline.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -44,6 +44,10 @@ class PendingWritesTest {
         return new Write.Create(id, "{\"%s\":1}".formatted(field).getBytes(StandardCharsets.UTF_8));
     }
 
+    private static int status(WriteResult result) {
+        return result instanceof WriteResult.Failed failed ? failed.code().httpStatus() : 201;
+    }
+
     private static WriteResult saved(long seqNo) {
         return new WriteResult.Applied(WriteResult.Effect.CREATED, new Version(seqNo, 1, 1));
     }
@@ -52,7 +56,7 @@ class PendingWritesTest {
     void aFieldThatCannotBeMappedFailsOnlyItsWriteAndLaterOnesToThatDocument() {
         mapped.completeExceptionally(ErrorCode.UNAVAILABLE.error("a group has no leader"));
         assertThat(pending.sendOnce(mapped, Duration.ofHours(1)).join())
-                .map(WriteJson::status)
+                .map(PendingWritesTest::status)
                 .containsExactly(201, 503, 201, 503);
     }
 
@@ -75,7 +79,7 @@ class PendingWritesTest {
                             Collections.nCopies(some.size(), isFirst ? refused : saved(0)));
                 });
         assertThat(apart.sendOnce(mapped, Duration.ZERO).join())
-                .map(WriteJson::status)
+                .map(PendingWritesTest::status)
                 .containsExactly(429, 429, 201);
         assertThat(sent.stream().flatMap(List::stream).map(Write::id)).containsExactly("a", "b");
     }

@@ -1,0 +1,62 @@
+package io.cutline.ingest;
+
+import io.cutline.cluster.write.Documents;
+import io.cutline.metadata.Admin;
+import io.cutline.metadata.IndexInfo;
+import io.cutline.metadata.MetadataView;
+import io.cutline.shard.Write;
+import io.cutline.shard.WriteResult;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/** Takes clients' writes by the names that they give. Thread-safe. Its calls block, so they suit a request's own thread. */
+public final class Ingest {
+    /** As {@link Documents#write(IndexInfo, List, double)}. */
+    public interface Sender {
+        CompletableFuture<List<WriteResult>> write(IndexInfo index, List<Write> writes, double share);
+    }
+
+    private final WriteTargets targets;
+    private final Sender sender;
+
+    public Ingest(MetadataView catalog, Documents documents, Admin admin, TemplateReader templates) {
+        this(catalog, documents, admin, templates, (index, writes, share) -> documents.write(index, writes, share));
+    }
+
+    /** For tests, which put a sender of their own in place of the shards. */
+    public Ingest(MetadataView catalog, Documents documents, Admin admin, TemplateReader templates, Sender sender) {
+        targets = new WriteTargets(catalog, documents, admin, templates);
+        this.sender = sender;
+    }
+
+    /** Throws if the write does not get as far as its index. */
+    public WriteOutcome.InIndex write(WriteRequest request, NamedWrite named) {
+        List<Write> writes = List.of(request.inItsRound(named.write()));
+        IndexInfo index = targets.withNewFields(
+                        request, targets.resolve(request, named.name(), _ -> named.createsIndex()), writes)
+                .join();
+        return new WriteOutcome.InIndex(
+                index, senderFor(request).write(index, writes, 1).join().getFirst());
+    }
+
+    /** An empty tally, in which a bulk counts its writes before it sends any. */
+    public BulkRoom newRoom() {
+        return new BulkRoom(targets.documents());
+    }
+
+    /**
+     * Begins a bulk, which may be sent in slices.
+     *
+     * @param room has counted all its writes
+     * @param creating the names that have a write which {@link NamedWrite#createsIndex}
+     */
+    public BulkWrites beginBulk(WriteRequest request, BulkRoom room, Set<String> creating) {
+        return new BulkWrites(senderFor(request), targets, request, room, creating);
+    }
+
+    /** Writes that have waited for a new field are sent by another thread, which must look for the same client. */
+    private Sender senderFor(WriteRequest request) {
+        return (index, writes, share) -> request.client().call(() -> sender.write(index, writes, share));
+    }
+}
