@@ -65,7 +65,8 @@ public final class Adoptions {
             throw (survey.troubles().isEmpty() ? ErrorCode.INDEX_NOT_FOUND : ErrorCode.UNAVAILABLE)
                     .error(join(List.of("no replica of [" + request.source() + "] was found"), survey.troubles()));
         }
-        AdoptionPlan plan = AdoptionPlan.of(survey.copies(), request.shards());
+        boolean wantsItsEnd = state.deleted().contains(source) && request.from().equals("*");
+        AdoptionPlan plan = AdoptionPlan.of(survey.copies(), request.shards(), wantsItsEnd);
         requireWhole(request, plan.adoption().doubts(), survey.troubles());
         LOG.info(
                 "Adopting {} as index [{}]. Its doubts are {}",

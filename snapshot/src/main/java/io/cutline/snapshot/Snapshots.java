@@ -244,7 +244,14 @@ public final class Snapshots {
     public LongSummaryStatistics cleanUp(Repository repository, boolean purges) throws IOException {
         requireWritable(repository);
         Archive archive = parts.archive(repository);
-        return purges ? archive.sweepAllDeleted(parts::beingRestored) : archive.sweep(parts::beingRestored);
+        if (!purges) {
+            return archive.sweep(parts::beingRestored);
+        }
+        List<UUID> listed = archive.list().stream().map(SnapshotName::id).toList();
+        Restoring.requireNone(
+                parts.currentState(),
+                restoring -> restoring.repository().equals(repository.name()) && !listed.contains(restoring.snapshotId()));
+        return archive.sweepAllDeleted(parts::beingRestored);
     }
 
     /** The deleted snapshots that can still be restored, oldest first. */
@@ -277,6 +284,8 @@ public final class Snapshots {
         } else if (snapshot.state() == Summary.State.FAILED) {
             throw ErrorCode.RESTORE_FAILED.error(
                     snapshot.name(), " has failed, and cannot be restored: ", snapshot.reason());
+        } else if (request.withGlobalState() && !snapshot.begun().orElseThrow().withGlobalState()) {
+            throw ErrorCode.BAD_REQUEST.error(snapshot.name(), " has no global state: leave [include_global_state] out");
         }
         Restore restore = new Restore(parts, request);
         try {

@@ -56,7 +56,7 @@ class AdoptionPlanTest {
     }
 
     private static Adoption adopt(Copy... copies) {
-        return AdoptionPlan.of(List.of(copies), ONE_SHARD).adoption();
+        return AdoptionPlan.of(List.of(copies), ONE_SHARD, false).adoption();
     }
 
     private static List<String> sourcesOf(Adoption adoption) {
@@ -96,12 +96,12 @@ class AdoptionPlanTest {
 
     @Test
     void theIdsShowAMissingLastGroup() {
-        AdoptionPlan plan = AdoptionPlan.of(ofShardZeroAmongFour(PreparedReplica.ENOUGH_IDS), OptionalInt.empty());
+        AdoptionPlan plan = AdoptionPlan.of(ofShardZeroAmongFour(PreparedReplica.ENOUGH_IDS), OptionalInt.empty(), false);
         assertThat(plan.settings().shards()).isEqualTo(4);
         assertThat(plan.adoption().doubts()).containsExactly("shards 1 to 3: no replica was found");
-        assertThatThrownBy(() -> AdoptionPlan.of(ofShardZeroAmongFour(PreparedReplica.ENOUGH_IDS), ONE_SHARD))
+        assertThatThrownBy(() -> AdoptionPlan.of(ofShardZeroAmongFour(PreparedReplica.ENOUGH_IDS), ONE_SHARD, false))
                 .hasMessageContaining("allow [4]");
-        assertThatThrownBy(() -> AdoptionPlan.of(ofShardZeroAmongFour(2), OptionalInt.empty()))
+        assertThatThrownBy(() -> AdoptionPlan.of(ofShardZeroAmongFour(2), OptionalInt.empty(), false))
                 .hasMessageContaining("[shards] must say");
     }
 

@@ -121,6 +121,29 @@ class AdoptionTest {
         assertThat(contentsOf("thrice")).isEqualTo(before);
     }
 
+    /** While an index is restored or adopted, a group that has not started may be replaced. Its seeded replicas are then kept as deleted. */
+    @Test
+    void whatAReplacedGroupBeganWithDoesNotPassForTheIndex() throws IOException {
+        fill("first", "'number_of_shards': 1");
+        adopt(delete("first", 3), "as=seeded").require();
+        String source = delete("seeded", 3);
+        for (Path replica : replicasOf(source)) {
+            Files.deleteIfExists(replica.resolve("listed"));
+        }
+        assertThat(adopt(source, "as=no").status()).isEqualTo(404);
+    }
+
+    @Test
+    void aSideThatWasGivenUpDoesNotPassForTheIndexThatWasDeletedLater() throws IOException {
+        fill("sided", "'number_of_shards': 1, 'number_of_replicas': 0");
+        String source = delete("sided", 1);
+        Path replica = replicasOf(source).getFirst();
+        Path forgotten = Files.createDirectories(replica.getParent().getParent().resolveSibling("forgotten"));
+        Files.move(replica, forgotten.resolve(replica.getFileName()));
+        assertThat(adopt(source, "as=side").body()).contains("went on without");
+        assertThat(adopt(source, "as=side&from=*:forgotten/*").require().path("doubts")).isEmpty();
+    }
+
     @Test
     void aDeletionThatNamesAUuidTakesNoOtherIndex() {
         send("PUT /renewed", "").require();
@@ -157,6 +180,7 @@ class AdoptionTest {
     /** Gives its NAME-UUID, once so many replicas are listed under that. */
     private String delete(String index, int replicas) {
         cluster.awaitGreen();
+        await().atMost(Duration.ofMinutes(1)).until(this::allKnowThatTheyHaveStarted);
         String uuid = send("GET /" + index + "/_settings", "")
                 .require()
                 .findValue("uuid")
@@ -171,6 +195,17 @@ class AdoptionTest {
                         .anyMatch(listed -> listed.path("source").asText().equals(source)
                                 && listed.path("replicas").size() == replicas));
         return source;
+    }
+
+    /** A replica notes that a moment after its index opens. */
+    private boolean allKnowThatTheyHaveStarted() throws IOException {
+        for (var node : cluster.nodes()) {
+            if (MoreFiles.listFiles(Path.of(node.data(), "groups")).stream()
+                    .anyMatch(replica -> Files.exists(replica.resolve("shards")) && Files.notExists(replica.resolve("listed")))) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private List<Path> replicasOf(String source) throws IOException {

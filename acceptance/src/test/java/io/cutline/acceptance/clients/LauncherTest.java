@@ -58,6 +58,8 @@ class LauncherTest {
         assertThat(failed.output()).contains("n0 ended before", "Invalid maximum heap size");
 
         cutline("cluster", "start", dir, "--heap=512m").require();
+        assertThat(cutline("cluster", "start", dir, "--heap=600m").output()).contains("--heap cannot change", "[n0]");
+        cutline("cluster", "start", dir, "--heap=512m").require();
         rest.get("/kept/_doc/1").require();
 
         cutline("cluster", "add-node", dir).require();

@@ -111,9 +111,14 @@ public final class ForgottenReplica {
         }
     }
 
-    /** A replica of the metadata is not, nor one that never opened. */
-    public static boolean isOfAnIndex(Path folder) {
-        return Files.isDirectory(GroupMachine.shardsIn(folder));
+    /**
+     * Whether it can speak for an index. A replica of the metadata cannot, nor one of a group that never started: that may have been replaced,
+     * and has only what its index began with.
+     *
+     * @param isListed whether it noted that its group had started
+     */
+    public static boolean isOfAnIndex(Path folder, UUID group, boolean isListed) {
+        return Files.isDirectory(GroupMachine.shardsIn(folder)) && (isListed || !Seed.hasTakenNoWrite(folder, group));
     }
 
     /**

@@ -1,5 +1,6 @@
 package io.cutline.cluster.data;
 
+import java.util.UUID;
 import io.cutline.cluster.disk.ReplicaFolder;
 import io.cutline.metadata.GroupInfo;
 import io.cutline.metadata.IndexInfo;
@@ -42,6 +43,16 @@ public record Seed(IndexInfo index, GroupInfo group, Source source) {
             new ClosedLog(log, group.id()).beginAfter(START, group.members());
         }
         return seqNos.isPresent();
+    }
+
+    /** Whether the replica in this folder is sure to have taken no write of its own. */
+    static boolean hasTakenNoWrite(Path folder, UUID group) {
+        try {
+            Holdings held = Holdings.in(folder, group, Long.MAX_VALUE);
+            return held.lineage().ends().isEmpty() && held.lastIndex() <= START.index();
+        } catch (IOException _) {
+            return false;
+        }
     }
 
     /** Where the replica in this folder keeps a shard. */

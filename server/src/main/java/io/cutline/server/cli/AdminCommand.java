@@ -1,9 +1,8 @@
 package io.cutline.server.cli;
 
+import com.google.common.net.UrlEscapers;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
-import java.net.URLEncoder;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import picocli.CommandLine;
@@ -103,6 +102,6 @@ final class AdminCommand {
     }
 
     private static String escape(String segment) {
-        return URLEncoder.encode(segment, StandardCharsets.UTF_8);
+        return UrlEscapers.urlPathSegmentEscaper().escape(segment);
     }
 }

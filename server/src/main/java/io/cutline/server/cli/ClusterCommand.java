@@ -1,5 +1,9 @@
 package io.cutline.server.cli;
 
+import com.google.common.collect.ImmutableMap;
+import java.util.function.Function;
+import java.util.Objects;
+import java.util.Map;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cutline.cluster.NodeConfig;
 import io.cutline.cluster.disk.DataFolder;
@@ -67,6 +71,7 @@ final class ClusterCommand {
                             ? old.security()
                             : security.toAbsolutePath().toString(),
                     old.unfounded());
+            requireSameOptionsIfRunning(old, next);
             if (!next.unfounded()) {
                 requireSomeData(next, folder);
             }
@@ -193,6 +198,22 @@ final class ClusterCommand {
             }
         }
         return false;
+    }
+
+    /** A node reads them as it starts, so those that run would go on without them. */
+    private static void requireSameOptionsIfRunning(Layout old, Layout next) {
+        List<String> running = old.nodes().stream()
+                .filter(node -> Processes.find(node).isPresent())
+                .map(Member::name)
+                .toList();
+        Map<String, Function<Layout, String>> options =
+                ImmutableMap.of("--heap", Layout::heap, "--rebuild-after", Layout::rebuildAfter, "--security", Layout::security);
+        options.forEach((option, value) -> {
+            if (!running.isEmpty() && !Objects.equals(value.apply(old), value.apply(next))) {
+                throw new IllegalArgumentException(
+                        option + " cannot change while nodes " + running + " run; run `cluster stop` first");
+            }
+        });
     }
 
     private static void requireSameShape(Layout layout, Integer count, Integer basePort) {

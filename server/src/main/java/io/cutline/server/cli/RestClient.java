@@ -1,5 +1,8 @@
 package io.cutline.server.cli;
 
+import com.google.common.base.Ascii;
+import java.util.function.Predicate;
+import java.io.InputStream;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cutline.server.http.Json;
 import java.io.IOException;
@@ -11,6 +14,8 @@ import javax.net.ssl.HttpsURLConnection;
 
 /** The commands' calls to a node. */
 record RestClient(String address, Optional<Login> login) {
+    private static final int MOST_SHOWN = 200;
+
     /** With the login that the environment gives, if any. */
     RestClient(String address) {
         this(address, Login.folder().map(Login::trusting));
@@ -27,13 +32,19 @@ record RestClient(String address, Optional<Login> login) {
         }
         try {
             connection.setRequestMethod(method);
+            // It would go on as a GET, which does nothing and succeeds.
+            connection.setInstanceFollowRedirects(false);
             connection.setConnectTimeout((int) timeout.toMillis());
             connection.setReadTimeout((int) timeout.toMillis());
             if (connection.getResponseCode() == HttpURLConnection.HTTP_UNAUTHORIZED) {
                 throw new IllegalArgumentException(address + " refused CUTLINE_PASSWORD for user " + Login.user());
             }
-            return Json.MAPPER.readTree(
-                    connection.getResponseCode() < 400 ? connection.getInputStream() : connection.getErrorStream());
+            InputStream body =
+                    connection.getResponseCode() < 400 ? connection.getInputStream() : connection.getErrorStream();
+            if (body == null) {
+                throw new IOException("HTTP " + connection.getResponseCode() + " with no body");
+            }
+            return Json.MAPPER.readTree(body);
         } catch (IOException e) {
             throw new IOException("no answer from " + address + ": " + e.getMessage(), e);
         } finally {
@@ -41,11 +52,19 @@ record RestClient(String address, Optional<Login> login) {
         }
     }
 
-    /** Throws the node's reason if it answers with an error. */
+    /** Throws unless a node acknowledges the change. */
     JsonNode require(String method, String path, Duration timeout) throws IOException {
+        return require(method, path, timeout, reply -> reply.path("acknowledged").booleanValue());
+    }
+
+    /** Throws unless the reply is the expected one. The lack of an error shows nothing, since a gateway may have answered. */
+    JsonNode require(String method, String path, Duration timeout, Predicate<JsonNode> isExpected) throws IOException {
         JsonNode reply = call(method, path, timeout);
-        if (reply.has("error")) {
+        if (reply.at("/error/reason").isTextual()) {
             throw new IOException(reply.at("/error/reason").asText());
+        } else if (!isExpected.test(reply)) {
+            throw new IOException("the answer from " + address + " is no node's, so the outcome is unknown: "
+                    + Ascii.truncate(reply.toString(), MOST_SHOWN, "..."));
         }
         return reply;
     }

@@ -33,8 +33,9 @@ public record AdoptionPlan(IndexSettings settings, Mapping mapping, Adoption ado
     /**
      * @param copies at least one
      * @param shards how many the index had, by the operator's word
+     * @param wantsItsEnd whether the index is wanted as it was when it was deleted, and not as some side of an override had it
      */
-    public static AdoptionPlan of(List<Copy> copies, OptionalInt shards) {
+    public static AdoptionPlan of(List<Copy> copies, OptionalInt shards, boolean wantsItsEnd) {
         List<String> doubts = new ArrayList<>();
         List<Copy> chosen = new ArrayList<>();
         List<Adoption.Part> parts = new ArrayList<>();
@@ -55,6 +56,8 @@ public record AdoptionPlan(IndexSettings settings, Mapping mapping, Adoption ado
         doubts.addAll(gapsAmong(chosen, settings.shards()));
         if (chosen.stream().map(Copy::isForgotten).distinct().count() > 1) {
             doubts.add("some shards are from forgotten/ and some from deleted/, so they may be of different times");
+        } else if (wantsItsEnd && chosen.getFirst().isForgotten()) {
+            doubts.add("the best replicas are in forgotten/, and the index went on without them until it was deleted");
         }
         if (chosen.stream()
                 .flatMap(copy -> copy.replica().definition().stream())
