@@ -15,6 +15,9 @@ from lib.verdict import end, must
 
 NODES = 4
 
+# Apart from the writer's, so that a seed repeats the faults.
+faults = random.Random()
+
 
 def write_until(c: Cluster, node: int, index: str, over: threading.Event, acknowledged: dict[str, int]) -> None:
     """Notes each document's last version."""
@@ -43,12 +46,12 @@ def delete_under_writes(c: Cluster, index: str, away: int | None, acknowledged: 
 
 def adopt_beside_a_death(c: Cluster, index: str) -> None:
     path = f"/_adopt/{sources(c, 0, index)[-1]}?as={index}&wait_for_completion"
-    victim, through = random.randrange(NODES), random.randrange(NODES)
+    victim, through = faults.randrange(NODES), faults.randrange(NODES)
     first = spawn(lambda: say("the first request", brief(c.call(through, "POST", path, timeout=120), 400)))
-    time.sleep(random.uniform(0.05, 2))
+    time.sleep(faults.uniform(0.05, 2))
     say(f"killing n{victim}. The request went to n{through}")
     c.stop(victim)
-    time.sleep(random.uniform(0, 8))
+    time.sleep(faults.uniform(0, 8))
     c.start(victim)
     first.join()
     for _ in range(10):
@@ -66,7 +69,7 @@ def check(c: Cluster, rounds: int) -> None:
     c.create("once", 8, {"k": "long"}, replicas=0)
     for number in range(rounds):
         index = list(acknowledged)[number % 2]
-        delete_under_writes(c, index, random.randrange(NODES) if index == "thrice" else None, acknowledged[index])
+        delete_under_writes(c, index, faults.randrange(NODES) if index == "thrice" else None, acknowledged[index])
         adopt_beside_a_death(c, index)
         c.green()
         ids = list(acknowledged[index])
@@ -97,6 +100,6 @@ with Cluster(NODES, "1g") as cluster:
     if sys.argv[1:2] == ["time"]:
         time_it(cluster, int(sys.argv[2]))
     else:
-        random.seed(int(sys.argv[2]) if sys.argv[2:] else 1)
+        faults.seed(int(sys.argv[2]) if sys.argv[2:] else 1)
         check(cluster, int(sys.argv[1]) if sys.argv[1:] else 6)
 end("ok", 0)
