@@ -20,6 +20,27 @@ My first idea was to check the ids against the number of shards found. That pass
 **The source cannot expire.** The folder of prepared links is also the hold. It is made durably before anything is read, so a node that restarts on a full disk keeps the source before it has heard from the metadata.
 It goes when the index has opened or been deleted, or after 10 minutes in which nobody asked and no such index appeared.
 
+## Two holes in the first proof
+
+Both were replicas that have the index's uuid and a majority of their own, and are not the index's end.
+
+- **306.** `repro/checks/adopt_under_faults.py` got a false doubt in its third round. A node had died during an adoption, its unstarted group was replaced, and the seeded replica had gone to `deleted/`.
+  By reading, two such replicas would have passed for the whole index if the real ones were away. A replica that never noted its group's start, and has no write of its own, is now passed over.
+- **307.** `forgotten/` is kept for ever and `deleted/` for a day. So after that day an old side of an override passed for the deleted index. That is now a doubt while the metadata remembers the deletion, unless `--from` asks for that side.
+
+`AdoptionTest` has a case for each, and both failed before their fixes. Afterwards the script passed 8 rounds, each with a deletion under writes and a node killed during the adoption.
+
+## Time
+
+`adopt_under_faults.py time N`: 4 nodes that share 3 cores of a busy Xeon, 12 shards, three replicas. It is the whole command, with its JVM's start, three times each.
+
+| documents | on disk, in all replicas | seconds |
+| --- | --- | --- |
+| 1,000 | | 4.2, 2.6, 2.7 |
+| 2,000,000 | 1.2 GB | 18.2, 18.2, 25.4 |
+
+That was not profiled. Each replica's log is replayed, and its files are read for their checksums several times, since `Salvage` opens a shard at each step.
+
 ## Options
 
 | option | why not |
@@ -36,4 +57,4 @@ It goes when the index has opened or been deleted, or after 10 minutes in which 
 - Aliases, views and named cuts are not taken back. Two sides of a split become two indices, and merging them is the operator's work.
 - A node with under 9 GB free keeps no deleted replica.
 - A shard's transfer begins again after a failure, since equal replicas have different files.
-- Replicas that went back together, on old disks, pass for whole.
+- Replicas that went back together, on old disks, pass for whole. So does a side in `forgotten/`, as that side, once the metadata has forgotten the deletion.

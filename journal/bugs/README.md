@@ -209,6 +209,8 @@ Every wait has an end, and a query keeps its cut while it waits.
 - 126: [Deleting one snapshot freed the files of the others](126-empty-listing.md)
 - N2: [One stale "no such file" during a sweep destroyed a snapshot](n2-stale-name-destroys-a-snapshot.md)
 - N5: [`salvage` exited with 0 after passing over damage](n5-salvage-exits-with-0.md)
+- 306, 307: [`adopt` took other replicas for the deleted index](../adopt.md#two-holes-in-the-first-proof)
+- 308 to 310: [Commands that succeeded without doing what was asked](308-commands-that-did-not-do-it.md)
 - 127: [Beside a drain, a new index acknowledged writes on one disk](127-drain-and-one-disk.md)
 - 128: [A replaced process at the same address went on acknowledging writes](128-two-processes-at-one-address.md)
 - 129: [`import` skipped documents of a shrunk index, and brought back deleted ones](129-import-skips-or-revives-documents.md)

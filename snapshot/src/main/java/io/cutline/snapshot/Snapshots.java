@@ -250,7 +250,8 @@ public final class Snapshots {
         List<UUID> listed = archive.list().stream().map(SnapshotName::id).toList();
         Restoring.requireNone(
                 parts.currentState(),
-                restoring -> restoring.repository().equals(repository.name()) && !listed.contains(restoring.snapshotId()));
+                restoring ->
+                        restoring.repository().equals(repository.name()) && !listed.contains(restoring.snapshotId()));
         return archive.sweepAllDeleted(parts::beingRestored);
     }
 
@@ -285,7 +286,8 @@ public final class Snapshots {
             throw ErrorCode.RESTORE_FAILED.error(
                     snapshot.name(), " has failed, and cannot be restored: ", snapshot.reason());
         } else if (request.withGlobalState() && !snapshot.begun().orElseThrow().withGlobalState()) {
-            throw ErrorCode.BAD_REQUEST.error(snapshot.name(), " has no global state: leave [include_global_state] out");
+            throw ErrorCode.BAD_REQUEST.error(
+                    snapshot.name(), " has no global state: leave [include_global_state] out");
         }
         Restore restore = new Restore(parts, request);
         try {

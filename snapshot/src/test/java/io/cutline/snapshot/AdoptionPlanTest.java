@@ -96,7 +96,8 @@ class AdoptionPlanTest {
 
     @Test
     void theIdsShowAMissingLastGroup() {
-        AdoptionPlan plan = AdoptionPlan.of(ofShardZeroAmongFour(PreparedReplica.ENOUGH_IDS), OptionalInt.empty(), false);
+        AdoptionPlan plan =
+                AdoptionPlan.of(ofShardZeroAmongFour(PreparedReplica.ENOUGH_IDS), OptionalInt.empty(), false);
         assertThat(plan.settings().shards()).isEqualTo(4);
         assertThat(plan.adoption().doubts()).containsExactly("shards 1 to 3: no replica was found");
         assertThatThrownBy(() -> AdoptionPlan.of(ofShardZeroAmongFour(PreparedReplica.ENOUGH_IDS), ONE_SHARD, false))

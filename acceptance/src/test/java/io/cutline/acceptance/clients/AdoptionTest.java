@@ -141,7 +141,8 @@ class AdoptionTest {
         Path forgotten = Files.createDirectories(replica.getParent().getParent().resolveSibling("forgotten"));
         Files.move(replica, forgotten.resolve(replica.getFileName()));
         assertThat(adopt(source, "as=side").body()).contains("went on without");
-        assertThat(adopt(source, "as=side&from=*:forgotten/*").require().path("doubts")).isEmpty();
+        assertThat(adopt(source, "as=side&from=*:forgotten/*").require().path("doubts"))
+                .isEmpty();
     }
 
     @Test
@@ -201,7 +202,8 @@ class AdoptionTest {
     private boolean allKnowThatTheyHaveStarted() throws IOException {
         for (var node : cluster.nodes()) {
             if (MoreFiles.listFiles(Path.of(node.data(), "groups")).stream()
-                    .anyMatch(replica -> Files.exists(replica.resolve("shards")) && Files.notExists(replica.resolve("listed")))) {
+                    .anyMatch(replica ->
+                            Files.exists(replica.resolve("shards")) && Files.notExists(replica.resolve("listed")))) {
                 return false;
             }
         }

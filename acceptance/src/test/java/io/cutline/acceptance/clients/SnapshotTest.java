@@ -238,14 +238,17 @@ class SnapshotTest {
     @Test
     void whatCannotBeDoneIsRefused() {
         register("refusing", FAST);
-        send("PUT /_snapshot/refusing/bare" + WAIT, "{'indices': 'orders', 'include_global_state': false}").require();
+        send("PUT /_snapshot/refusing/bare" + WAIT, "{'indices': 'orders', 'include_global_state': false}")
+                .require();
         String withTemplates = "{'include_global_state': true, 'rename_pattern': '.+', 'rename_replacement': 'no'}";
-        assertThat(send("POST /_snapshot/refusing/bare/_restore", withTemplates).body()).contains("has no global state");
+        assertThat(send("POST /_snapshot/refusing/bare/_restore", withTemplates).body())
+                .contains("has no global state");
 
         String uuid = snapshot("refusing/bare").path("uuid").asText();
         send("DELETE /_snapshot/refusing/bare", "").require();
         register("refusing", SLOW);
-        send("POST /_snapshot/refusing/bare/_restore?deleted=" + uuid, renamedTo("slow_")).require();
+        send("POST /_snapshot/refusing/bare/_restore?deleted=" + uuid, renamedTo("slow_"))
+                .require();
         assertThat(send("POST /_snapshot/refusing/_cleanup?purge", "").body()).contains("is being restored");
         send("DELETE /slow_orders", "").require();
     }

@@ -1,6 +1,5 @@
 package io.cutline.cluster.data;
 
-import java.util.UUID;
 import io.cutline.cluster.disk.ReplicaFolder;
 import io.cutline.metadata.GroupInfo;
 import io.cutline.metadata.IndexInfo;
@@ -10,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import org.apache.lucene.util.IOUtils;

@@ -1,7 +1,7 @@
 package io.cutline.server.cli;
 
-import com.google.common.net.UrlEscapers;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.net.UrlEscapers;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

@@ -68,7 +68,8 @@ final class AdoptCommand implements Callable<Integer> {
     }
 
     private void list() throws IOException {
-        JsonNode reply = new RestClient(admin.http).require("GET", "/_adopt", Duration.ofMinutes(2), json -> json.has("indices"));
+        JsonNode reply = new RestClient(admin.http)
+                .require("GET", "/_adopt", Duration.ofMinutes(2), json -> json.has("indices"));
         for (JsonNode index : reply.path("indices")) {
             System.out.println(index.path("source").asText() + "  set aside "
                     + index.path("set_aside").asText());

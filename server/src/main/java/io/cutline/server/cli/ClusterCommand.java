@@ -1,10 +1,7 @@
 package io.cutline.server.cli;
 
-import com.google.common.collect.ImmutableMap;
-import java.util.function.Function;
-import java.util.Objects;
-import java.util.Map;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.ImmutableMap;
 import io.cutline.cluster.NodeConfig;
 import io.cutline.cluster.disk.DataFolder;
 import io.cutline.server.cli.Layout.Member;
@@ -14,7 +11,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
@@ -206,8 +206,8 @@ final class ClusterCommand {
                 .filter(node -> Processes.find(node).isPresent())
                 .map(Member::name)
                 .toList();
-        Map<String, Function<Layout, String>> options =
-                ImmutableMap.of("--heap", Layout::heap, "--rebuild-after", Layout::rebuildAfter, "--security", Layout::security);
+        Map<String, Function<Layout, String>> options = ImmutableMap.of(
+                "--heap", Layout::heap, "--rebuild-after", Layout::rebuildAfter, "--security", Layout::security);
         options.forEach((option, value) -> {
             if (!running.isEmpty() && !Objects.equals(value.apply(old), value.apply(next))) {
                 throw new IllegalArgumentException(

@@ -1,15 +1,15 @@
 package io.cutline.server.cli;
 
-import com.google.common.base.Ascii;
-import java.util.function.Predicate;
-import java.io.InputStream;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Ascii;
 import io.cutline.server.http.Json;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.function.Predicate;
 import javax.net.ssl.HttpsURLConnection;
 
 /** The commands' calls to a node. */
@@ -54,7 +54,8 @@ record RestClient(String address, Optional<Login> login) {
 
     /** Throws unless a node acknowledges the change. */
     JsonNode require(String method, String path, Duration timeout) throws IOException {
-        return require(method, path, timeout, reply -> reply.path("acknowledged").booleanValue());
+        return require(
+                method, path, timeout, reply -> reply.path("acknowledged").booleanValue());
     }
 
     /** Throws unless the reply is the expected one. The lack of an error shows nothing, since a gateway may have answered. */

@@ -20,7 +20,8 @@ class AdminCommandTest {
 
     /** As from a gateway in front of the node, or another program on its port. */
     @ParameterizedTest
-    @CsvSource({"504, '{\"message\": \"timeout\"}'", "302, ''", "200, '{\"status\": \"up\"}'", "502, ''", "200, <html>"})
+    @CsvSource({"504, '{\"message\": \"timeout\"}'", "302, ''", "200, '{\"status\": \"up\"}'", "502, ''", "200, <html>"
+    })
     void onlyANodesAcknowledgementIsASuccess(int status, String body) {
         assertThatIOException()
                 .isThrownBy(() -> against(status, body, admin -> admin.forgetNode("n1")))

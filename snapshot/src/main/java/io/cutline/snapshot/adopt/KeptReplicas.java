@@ -108,7 +108,11 @@ public final class KeptReplicas {
         for (Path replica : setAside()) {
             Matcher own = REPLICA.matcher(replica.getFileName().toString());
             try {
-                if (own.matches() && ForgottenReplica.isOfAnIndex(replica, UUID.fromString(own.group(1)), Listing.indexOf(replica).isPresent())) {
+                if (own.matches()
+                        && ForgottenReplica.isOfAnIndex(
+                                replica,
+                                UUID.fromString(own.group(1)),
+                                Listing.indexOf(replica).isPresent())) {
                     kept.add(describe(replica, UUID.fromString(own.group(1))));
                 }
             } catch (NoSuchFileException _) {
