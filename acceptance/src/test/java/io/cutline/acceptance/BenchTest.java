@@ -2,6 +2,7 @@ package io.cutline.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cutline.harness.local.Processes;
 import io.cutline.harness.workload.QueryKind;
@@ -15,12 +16,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class BenchTest {
-    @Test
-    void everyAnswerOfAShortRunIsRight(@TempDir Path dir) throws Exception {
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', value = {"9  | --duration 8 --join-rate 25 --query latest,spend,top,buyer,search,threeway,idle,export,aggregate", "12 | --duration 16 --join-rate 15 --wide --unkind --seed 1"})
+    void everyAnswerOfAShortRunIsRight(int kinds, String mix, @TempDir Path dir) throws Exception {
         Path report = dir.resolve("report.json");
-        String options =
-                "bench --profile small --heap 768m --warmup 0 --duration 8 --connections 30 --join-rate 25 --write-rate 1000"
-                        + " --query latest,spend,top,buyer,search,threeway,idle,export,aggregate";
+        String options = "bench --profile small --heap 768m --warmup 0 --connections 30 --write-rate 1000 " + mix;
         List<String> command = Processes.cutline(options.split(" "));
         command.addAll(List.of("--json", report.toString()));
 
@@ -31,14 +31,14 @@ class BenchTest {
             JsonNode json = Json.parse(Files.readString(report));
             assertThat(json.required("errors")).as(bench::output).isEmpty();
             JsonNode checked = json.at("/verdict/checked_by_kind");
-            assertThat(checked).hasSize(QueryKind.values().length);
+            assertThat(checked).hasSize(kinds);
             assertThat(checked.valueStream().mapToInt(JsonNode::asInt).sum())
                     .isEqualTo(json.at("/timed/joins/count").asInt());
         }
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"rides", "helpdesk"})
+    @ValueSource(strings = {"rides", "helpdesk", "rides --wide", "bank --wide"})
     void theOtherSchemasGetRightAnswersAndNoErrors(String workload, @TempDir Path dir) throws Exception {
         String options =
                 "bench " + workload + " --nodes 1 --replicas 0 --scale 0.02 --heap 768m --warmup 0 --duration 3"

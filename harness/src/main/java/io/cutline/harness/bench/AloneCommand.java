@@ -1,5 +1,6 @@
 package io.cutline.harness.bench;
 
+import io.cutline.harness.load.Loader;
 import io.cutline.harness.history.Answer;
 import io.cutline.harness.load.QueryLoad;
 import io.cutline.harness.load.Sample;
@@ -75,12 +76,16 @@ final class AloneCommand implements Callable<Integer> {
         double[] before = cpuSeconds(nodes);
         try (var router = new Router(nodes);
                 var load = new QueryLoad(router, new QueryLoad.Settings(connections, false, false))) {
+            new Loader(router, records.dataset()).nameCutFor(mix);
             load.runClosed(
                     new Schedule(Duration.ZERO, Duration.ofSeconds(seconds)),
                     mix,
                     new QueryLoad.Listener(joins::add, answers::add));
         }
         double[] after = cpuSeconds(nodes);
+        if (answers.removeIf(answer -> answer.query().kind().isWide())) {
+            System.out.println("No loops answer the wide mix, so its answers are not kept for the check.");
+        }
         records.keep(List.copyOf(answers));
         for (QueryKind kind : QueryKind.values()) {
             print(kind, joins.stream().filter(join -> join.kind() == kind).toList());

@@ -169,6 +169,7 @@ public final class BenchCommand implements Callable<Integer> {
                 return 0;
             }
             boolean checksLater = reporting.checksLater(records.dataset().profile());
+            require(!checksLater || !traffic.hasWideQueries() || reporting.checkSeconds.equals(Optional.of(0)), "the wide mix cannot be checked on full: give --check-seconds 0 to run it unchecked");
             require(!checkWrites || !checksLater, "--check-writes needs the check in DuckDB");
             Outcome outcome = measure(target, router, records, loadSeconds);
             if (checksLater) {
@@ -215,6 +216,10 @@ public final class BenchCommand implements Callable<Integer> {
                 traffic.rampSeconds >= 0 && traffic.rampSeconds <= traffic.warmUpSeconds,
                 "--ramp must lie within --warmup");
         require(ladder.isEmpty() || p99Limit.isPresent(), "--find-among needs --find-rate");
+        require(!traffic.wide || traffic.queries.isEmpty(), "--wide cannot go with --query");
+        require(
+                !traffic.hasWideQueries() || !(reporting.checkAll || reporting.checkLater),
+                "no loops answer the wide mix, so it cannot go with --check-all or --check-later: raise --check-seconds");
         require(traffic.connections > 0, "--connections must be positive");
         require(traffic.writeRate >= 0 && traffic.joinRate(profile) >= 0, "a rate cannot be negative");
         require(fault.kinds.isEmpty() || cluster.startsCluster(), "--fault needs a cluster that bench starts itself");

@@ -156,6 +156,9 @@ abstract class DashboardsCommand implements Callable<Integer> {
         generatorCores.ifPresent(Processes::pinSelf);
         Company company =
                 company(realShard ? scale * REAL_SHARD_DOCUMENTS / company(1).largestTable() : scale);
+        if (traffic.wide) {
+            company.widen();
+        }
         if (!skipLoad) {
             long start = System.nanoTime();
             store.load(company);

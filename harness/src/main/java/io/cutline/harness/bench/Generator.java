@@ -1,5 +1,7 @@
 package io.cutline.harness.bench;
 
+import io.cutline.harness.load.Loader;
+import io.cutline.harness.workload.QueryKind;
 import io.cutline.harness.history.Answer;
 import io.cutline.harness.history.WriteLog;
 import io.cutline.harness.load.QueryLoad;
@@ -27,7 +29,11 @@ import java.util.random.RandomGenerator;
 
 /** One load generator: its connections and its stream of writes, which last through any number of runs. */
 final class Generator implements AutoCloseable {
+    private static final Duration BURST_EVERY = Duration.ofSeconds(30);
+    private static final int BURST_PART = 10;
+
     private final Target target;
+    private final int suppliers;
     private final TrafficOptions traffic;
     private final FaultOptions fault;
     private final SplittableRandom random;
@@ -45,14 +51,28 @@ final class Generator implements AutoCloseable {
         random = new SplittableRandom(new SplittableRandom(seed).nextLong() + traffic.share.index()).split();
         Dataset data = records.dataset();
         queryMix = traffic.mix(data, seed);
-        var writeMix = new WriteMix(data, traffic.share, random.split());
+        var writeMix = new WriteMix(data, traffic.share, random.split(), traffic.unkind);
         WriteLog.forEachOrder(records.writeLogs(), writeMix::recall);
+        new Loader(router, data).nameCutFor(queryMix);
         queries = new QueryLoad(router, traffic.settings());
         log = new WriteLog(records.writeLogs());
         writes = new WriteLoad(router, writeMix, log, traffic.bulkSizes());
-        // No supplier is in two bulks at once, so the bulks must leave most of them free.
-        writes.changeSuppliers(
-                traffic.supplierChanges, Math.clamp(data.profile().suppliers() / 100 / traffic.share.of(), 1, 5000));
+        suppliers = data.profile().suppliers() / traffic.share.of();
+        changeSuppliers(traffic.supplierChanges);
+    }
+
+    /** No supplier is in two bulks at once, so the bulks must leave most of them free. */
+    private void changeSuppliers(long count) {
+        writes.changeSuppliers(count, Math.clamp(suppliers / 100, 1, 5000));
+    }
+
+    /** A burst that outlasts the gap is followed by the next at once. */
+    private void changeSuppliersInBursts(Schedule schedule) {
+        long gap = BURST_EVERY.toNanos();
+        for (long at = Math.min(gap, schedule.end()) / 2; Math.max(at, schedule.now()) < schedule.end(); at += gap) {
+            schedule.sleepUntil(at);
+            changeSuppliers(suppliers / BURST_PART);
+        }
     }
 
     /** Offers this generator's share of the set-up's rates, through a warm-up and the timed part. */
@@ -78,6 +98,11 @@ final class Generator implements AutoCloseable {
                 () -> {
                     if (traffic.progress) {
                         Progress.print(schedule, joins, bulks);
+                    }
+                },
+                () -> {
+                    if (traffic.unkind) {
+                        changeSuppliersInBursts(schedule);
                     }
                 },
                 () -> usage.addAll(meter.watch(schedule, setup.seconds())),

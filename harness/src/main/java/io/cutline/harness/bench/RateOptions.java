@@ -56,6 +56,9 @@ class RateOptions {
             description = "Repeats N queries drawn from the mix by the seed, in place of fresh parameters.")
     Optional<Integer> dashboards;
 
+    @Option(names = "--wide", description = "Runs the wide mix, of what BI tools send, in place of the usual one.")
+    boolean wide;
+
     double joinRate(Profile profile) {
         return joinRate.orElse(profile.equals(Profile.EXPLOSION) ? EXPLOSION_JOIN_RATE : JOIN_RATE);
     }

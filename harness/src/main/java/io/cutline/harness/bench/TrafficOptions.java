@@ -45,7 +45,7 @@ final class TrafficOptions extends RateOptions {
             mapFallbackValue = "1",
             paramLabel = "NAME[=SHARE]",
             description =
-                    "Runs these queries instead of the mix: latest, spend, top, buyer, search, threeway, idle, export, aggregate.")
+                    "Runs these queries instead of the mix: latest, spend, top, buyer, search, threeway, idle, export, aggregate," + " or any of the wide mix.")
     Map<QueryKind, Double> queries = new EnumMap<>(QueryKind.class);
 
     @Option(
@@ -75,12 +75,19 @@ final class TrafficOptions extends RateOptions {
     @Option(names = "--progress", description = "Prints a line every ten seconds, from the start of the warm-up.")
     boolean progress;
 
+    @Option(names = "--unkind", description = "Writes change old orders and their suppliers, new orders have old dates, and a tenth of the suppliers change every 30 s.")
+    boolean unkind;
+
+    boolean hasWideQueries() {
+        return wide || queries.keySet().stream().anyMatch(QueryKind::isWide);
+    }
+
     WriteLoad.BulkSizes bulkSizes() {
         return bulkSize.map(size -> new WriteLoad.BulkSizes(size, size)).orElse(WriteLoad.BulkSizes.USUAL);
     }
 
     QueryMix mix(Dataset data, long seed) {
-        QueryMix fresh = queries.isEmpty() ? new QueryMix(data) : new QueryMix(data, queries);
+        QueryMix fresh = !queries.isEmpty() ? new QueryMix(data, queries) : wide ? QueryMix.wide(data) : new QueryMix(data);
         return dashboards
                 .map(count -> fresh.repeating(count, new SplittableRandom(seed)))
                 .orElse(fresh);

@@ -43,8 +43,9 @@ public final class Audit {
                     Panel.Query query = panel.query(random, feed.now());
                     Rows expected = query.ask(duck);
                     rows += expected.rows().size();
-                    if (!query.ask(cluster).matches(expected)) {
-                        System.out.println("WRONG " + panel.name() + " " + query.parameters());
+                    Rows answered = query.ask(cluster);
+                    if (!answered.matches(expected)) {
+                        System.out.printf("WRONG %s %s%n%s%ngot %s%nexpected %s%n", panel.name(), query.parameters(), query.sql(), answered, expected);
                         wrong++;
                     }
                 }

@@ -1,5 +1,7 @@
 package io.cutline.harness.dashboards;
 
+import io.cutline.harness.workload.WideMix;
+import io.cutline.harness.workload.Sql;
 import java.time.Duration;
 import java.time.LocalDateTime;
 import java.time.temporal.ChronoUnit;
@@ -68,8 +70,17 @@ public abstract class Company {
     }
 
     final void panel(String name, int share, String sql, Panel.Parameters parameters) {
-        panels.add(new Panel(name, share, sql, parameters));
+        panels.add(new Panel(name, share, (random, now) -> new Sql(sql, parameters.draw(random, now))));
     }
+
+    /** Replaces the panels by the wide mix, in equal shares. */
+    public final void widen() {
+        WideMix mix = wideMix(retention);
+        panels.clear();
+        WideMix.SHAPES.forEach(shape -> panels.add(new Panel(shape.toString(), 100 / WideMix.SHAPES.size(), (random, now) -> mix.draw(shape, random, now))));
+    }
+
+    abstract WideMix wideMix(Duration history);
 
     final LocalDateTime time(double clock) {
         return FIRST_DAY.plus(Math.round(clock * (double) retention.toMillis()), ChronoUnit.MILLIS);

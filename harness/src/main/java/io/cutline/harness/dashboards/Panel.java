@@ -1,5 +1,7 @@
 package io.cutline.harness.dashboards;
 
+import java.util.function.BiFunction;
+import io.cutline.harness.workload.Sql;
 import io.cutline.harness.compare.Rows;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -10,15 +12,15 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 
 /** One query of a dashboard, with its share of the traffic. Its SQL must order the rows fully. */
-record Panel(String name, int share, String sql, Parameters parameters) {
+record Panel(String name, int share, BiFunction<RandomGenerator, LocalDateTime, Sql> draw) {
     interface Parameters {
         /** @param now by the data's own clock */
         List<Object> draw(RandomGenerator random, LocalDateTime now);
     }
 
-    record Query(Panel panel, List<Object> parameters) {
+    record Query(Panel panel, String sql, List<Object> parameters) {
         Rows ask(Connection connection) throws SQLException {
-            try (PreparedStatement statement = connection.prepareStatement(panel.sql)) {
+            try (PreparedStatement statement = connection.prepareStatement(sql)) {
                 for (int i = 0; i < parameters.size(); i++) {
                     statement.setObject(i + 1, parameters.get(i));
                 }
@@ -30,6 +32,7 @@ record Panel(String name, int share, String sql, Parameters parameters) {
     }
 
     Query query(RandomGenerator random, LocalDateTime now) {
-        return new Query(this, parameters.draw(random, now));
+        Sql drawn = draw.apply(random, now);
+        return new Query(this, drawn.text(), drawn.parameters());
     }
 }

@@ -152,6 +152,7 @@ public final class Loops implements Oracle {
             case IDLE -> idle((String) p.get(0), millis(p.get(1)), at);
             case EXPORT -> export(rated(GERMANY, 4.0, at), at);
             case AGGREGATE -> spend(rated(GERMANY, 4.0, at), Long.MIN_VALUE, at);
+            default -> throw new IllegalArgumentException("no loop answers " + query.kind());
         };
         return new Partial(rows);
     }

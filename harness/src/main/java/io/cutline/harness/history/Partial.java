@@ -55,6 +55,7 @@ public record Partial(List<List<Object>> rows) implements Serializable {
             case IDLE -> digest(kind, Stream.of(row(sum(rows, 1))));
             // The digest of rows in no order is the sum of each row's.
             case BUYER, EXPORT -> new Digest(sum(rows, 0), sum(rows, 1));
+            default -> throw new IllegalArgumentException("no loop answers " + kind);
         };
     }
 

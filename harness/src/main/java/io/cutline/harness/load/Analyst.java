@@ -1,5 +1,7 @@
 package io.cutline.harness.load;
 
+import io.cutline.harness.workload.QueryMix;
+import io.cutline.harness.workload.QueryKind;
 import io.cutline.harness.history.Answer;
 import io.cutline.harness.history.Digest;
 import io.cutline.harness.workload.Query;
@@ -21,6 +23,7 @@ final class Analyst {
     private final QueryLoad.Settings settings;
     private volatile Connection connection;
     private int node;
+    private boolean isAtNamedCut;
 
     /** @param done when the last row came */
     record Reply(Answer answer, long cutAgeMillis, long done) {}
@@ -55,9 +58,8 @@ final class Analyst {
                             "30",
                             "socketTimeout",
                             String.valueOf(QueryLoad.SILENCE_LIMIT.toSeconds())));
-            try (Statement statement = connection.createStatement()) {
-                statement.execute("SET cutline.cache = " + (settings.cache() ? "on" : "off"));
-            }
+            set(connection, "cutline.cache = " + (settings.cache() ? "on" : "off") + "; SET TIME ZONE 'UTC'");
+            isAtNamedCut = false;
         } catch (SQLException e) {
             giveUpNode();
             throw e;
@@ -71,6 +73,10 @@ final class Analyst {
         }
         Connection used = connection;
         try {
+            if (isAtNamedCut != (query.kind() == QueryKind.MONTH_END)) {
+                set(used, "cutline.cut = " + (isAtNamedCut ? "DEFAULT" : "'" + QueryMix.NAMED_CUT + "'"));
+                isAtNamedCut = !isAtNamedCut;
+            }
             // The driver fetches rows in portions only inside a transaction.
             used.setAutoCommit(!inPortions);
             Digest digest = execute(used, query);
@@ -88,9 +94,15 @@ final class Analyst {
         }
     }
 
+    private static void set(Connection used, String setting) throws SQLException {
+        try (Statement statement = used.createStatement()) {
+            statement.execute("SET " + setting);
+        }
+    }
+
     private Digest execute(Connection used, Query query) throws SQLException {
         try (PreparedStatement statement = used.prepareStatement(
-                settings.inline() ? query.inlined() : query.kind().sql())) {
+                settings.inline() ? query.inlined() : query.sql())) {
             if (!settings.inline()) {
                 query.bind(statement);
             }

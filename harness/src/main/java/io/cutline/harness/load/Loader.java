@@ -1,5 +1,7 @@
 package io.cutline.harness.load;
 
+import io.cutline.harness.workload.QueryMix;
+import io.cutline.harness.workload.QueryKind;
 import io.cutline.harness.workload.Dataset;
 import io.cutline.harness.workload.Table;
 import io.cutline.harness.workload.Write;
@@ -150,6 +152,17 @@ public final class Loader {
                         new Routing(byShard.size(), own),
                         BULKS_TO_OWN_NODE,
                         count -> progress.accept(saved.addAndGet(count)));
+            }
+        }
+    }
+
+    /** Names the cut that the mix reads, if it reads one. One that an earlier run or another generator named stays. */
+    public void nameCutFor(QueryMix mix) {
+        if (mix.kinds().contains(QueryKind.MONTH_END)) {
+            String path = "/_cuts/" + QueryMix.NAMED_CUT;
+            RestClient.Response named = rest.put(path, Json.write(Map.of("indices", List.of(Table.ORDERS.index(), Table.SUPPLIERS.index()))));
+            if (!named.ok() && !rest.get(path).ok()) {
+                named.require();
             }
         }
     }

@@ -229,6 +229,10 @@ public final class Dataset {
         return spelled(supplierDomain(random.nextInt(suppliers)));
     }
 
+    static long anyPastMillis(RandomGenerator random) {
+        return NOW_MILLIS - random.nextLong(HISTORY_MILLIS);
+    }
+
     long buyerId(RandomGenerator random) {
         return buyers.draw(random);
     }

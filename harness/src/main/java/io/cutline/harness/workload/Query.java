@@ -12,12 +12,16 @@ import java.util.Locale;
 import java.util.regex.Pattern;
 
 /** @param parameters strings that need no escaping, numbers and {@link LocalDateTime}s in UTC */
-public record Query(QueryKind kind, List<Object> parameters) implements Serializable {
+public record Query(QueryKind kind, String sql, List<Object> parameters) implements Serializable {
     private static final Pattern PLACEHOLDER = Pattern.compile("\\?");
     private static final DateTimeFormatter TIMESTAMP = DateTimeFormatter.ofPattern("uuuu-MM-dd HH:mm:ss", Locale.ROOT);
 
     public static Query of(QueryKind kind, Object... parameters) {
-        return new Query(kind, List.of(parameters));
+        return new Query(kind, kind.sql(), List.of(parameters));
+    }
+
+    static Query of(QueryKind kind, Sql sql) {
+        return new Query(kind, sql.text(), sql.parameters());
     }
 
     /** Gives the statement its parameters. A time is in UTC, whatever the session's zone. */
@@ -31,7 +35,7 @@ public record Query(QueryKind kind, List<Object> parameters) implements Serializ
     /** The SQL with a literal for each parameter. A time's takes the type of the column that it meets. */
     public String inlined() {
         Iterator<Object> values = parameters.iterator();
-        return PLACEHOLDER.matcher(kind.sql()).replaceAll(_ -> literal(values.next()));
+        return PLACEHOLDER.matcher(sql).replaceAll(_ -> literal(values.next()));
     }
 
     private static String literal(Object value) {

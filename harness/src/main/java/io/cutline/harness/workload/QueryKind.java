@@ -1,5 +1,7 @@
 package io.cutline.harness.workload;
 
+import java.util.stream.Stream;
+import java.util.List;
 import java.util.Locale;
 
 /** The workload's queries, with {@code ?} for each parameter. */
@@ -45,21 +47,53 @@ public enum QueryKind {
             SELECT s.category, count(*), sum(o.amount_cents)
             FROM orders o JOIN suppliers s ON o.domain = s.domain
             WHERE s.country = 'DE' AND s.rating >= 4
-            GROUP BY 1""");
+            GROUP BY 1"""),
+    // The wide mix, which WideMix spells anew for each query.
+    TREND,
+    MATRIX,
+    OVERVIEW,
+    LEADERS,
+    REACH,
+    SPREAD,
+    PIVOT,
+    LARGEST,
+    REGIONS,
+    STRAYS,
+    /** {@link #SPEND} with a word of the order's description. */
+    WORDS,
+    /** {@link #SPEND} at a cut that was named before the run. */
+    MONTH_END;
 
+    /** Null for a kind of the wide mix. */
     private final String sql;
+
+    QueryKind() {
+        this(null);
+    }
 
     QueryKind(String sql) {
         this.sql = sql;
     }
 
+    /** Those that have one text, and a handwritten loop that checks them. */
+    public static List<QueryKind> usual() {
+        return Stream.of(values()).filter(kind -> !kind.isWide()).toList();
+    }
+
+    public boolean isWide() {
+        return sql == null;
+    }
+
     public String sql() {
+        if (isWide()) {
+            throw new IllegalStateException(this + " has no one text");
+        }
         return sql;
     }
 
     /** Whether the order of the rows is part of the answer. Every ORDER BY above leaves no tie. */
     public boolean isOrdered() {
-        return sql.contains("ORDER BY");
+        return isWide() ? WideMix.SHAPES.contains(this) : sql.contains("ORDER BY");
     }
 
     /** Whether its cost is that of a large share of the data, and not that of a dashboard. */

@@ -25,6 +25,7 @@ public final class WriteMix {
     private final Dataset data;
     private final Share share;
     private final RandomGenerator random;
+    private final boolean unkind;
     private final long recentSlots;
     private final long supplierSlots;
     /** Of slots, as unsigned numbers. It grows with the deletes, and not with the orders. */
@@ -36,6 +37,12 @@ public final class WriteMix {
     private long nextOrder;
 
     public WriteMix(Dataset data, Share share, RandomGenerator random) {
+        this(data, share, random, false);
+    }
+
+    /** @param unkind whether updates go to orders of any age and may change their supplier, and half the new orders have old dates */
+    public WriteMix(Dataset data, Share share, RandomGenerator random, boolean unkind) {
+        this.unkind = unkind;
         this.data = data;
         this.share = share;
         this.random = random;
@@ -89,12 +96,14 @@ public final class WriteMix {
     private Optional<Write> draw() {
         double lot = random.nextDouble();
         if (lot < 0.35) {
-            return Optional.of(data.document(Table.ORDERS, share.id(nextOrder++)));
+            Write order = data.document(Table.ORDERS, share.id(nextOrder++));
+            return Optional.of(unkind && random.nextBoolean() ? order.with("created_at", Dataset.anyPastMillis(random)) : order);
         }
         if (lot < 0.60) {
-            long from = random.nextDouble() < 0.8 ? nextOrder - recentSlots : oldestOrder;
+            long from = !unkind && random.nextDouble() < 0.8 ? nextOrder - recentSlots : oldestOrder;
             return liveOrder(from)
-                    .map(id -> data.document(Table.ORDERS, id).with("status", Terms.any(Terms.STATUSES, random)));
+                    .map(id -> data.document(Table.ORDERS, id).with("status", Terms.any(Terms.STATUSES, random)))
+                    .map(order -> unkind && random.nextBoolean() ? order.with("domain", data.anyDomain(random)) : order);
         }
         if (lot < 0.95) {
             return liveOrder(oldestOrder).map(id -> Write.delete(Table.ORDERS, id));

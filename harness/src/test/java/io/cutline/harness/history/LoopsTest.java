@@ -54,7 +54,7 @@ class LoopsTest {
         try (var replay = new Replay(DATA, logs)) {
             for (int i = 0; i < CUTS; i++) {
                 String cut = anyCut(random);
-                for (QueryKind kind : QueryKind.values()) {
+                for (QueryKind kind : QueryKind.usual()) {
                     Query query = new QueryMix(DATA).draw(kind, random);
                     BY_SQL.add(new Answer(query, cut, replay.answer(query, cut)));
                 }
@@ -78,7 +78,7 @@ class LoopsTest {
         Answer first = BY_SQL.getFirst();
         List<Answer> answers = new ArrayList<>(BY_SQL);
         answers.add(new Answer(first.query(), first.seqNos(), BY_SQL.getLast().digest()));
-        for (int length : List.of(QueryKind.values().length, 20)) {
+        for (int length : List.of(QueryKind.usual().size(), 20)) {
             Verdict verdict = Verdict.inStretches(answers, loops, length);
             assertThat(verdict.wrong()).as("seed %d", SEED).hasSize(1);
             assertThat(verdict.checked()).isEqualTo(answers.size());
@@ -105,7 +105,7 @@ class LoopsTest {
         // Each query gets the digest of one that was asked at another cut, which now and then is the same.
         List<Answer> swapped = new ArrayList<>();
         for (int i = 0; i < BY_SQL.size(); i++) {
-            Answer other = BY_SQL.get((i + QueryKind.values().length) % BY_SQL.size());
+            Answer other = BY_SQL.get((i + QueryKind.usual().size()) % BY_SQL.size());
             Answer own = BY_SQL.get(i);
             swapped.add(new Answer(own.query(), own.seqNos(), other.digest(), own.received()));
         }
