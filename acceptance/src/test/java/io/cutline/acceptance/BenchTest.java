@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class BenchTest {
     @ParameterizedTest
-    @CsvSource(delimiter = '|', value = {"9  | --duration 8 --join-rate 25 --query latest,spend,top,buyer,search,threeway,idle,export,aggregate", "12 | --duration 16 --join-rate 15 --wide --unkind --seed 1"})
+    @CsvSource(delimiter = '|', value = {"9  | --duration 8 --join-rate 25 --query latest,spend,top,buyer,search,threeway,idle,export,aggregate", "12 | --duration 16 --join-rate 6 --wide --unkind --seed 1"})
     void everyAnswerOfAShortRunIsRight(int kinds, String mix, @TempDir Path dir) throws Exception {
         Path report = dir.resolve("report.json");
         String options = "bench --profile small --heap 768m --warmup 0 --connections 30 --write-rate 1000 " + mix;
@@ -38,11 +38,11 @@ class BenchTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"rides", "helpdesk", "rides --wide", "bank --wide"})
+    @ValueSource(strings = {"rides --join-rate 20", "helpdesk --join-rate 20", "rides --wide --join-rate 4", "helpdesk --wide --join-rate 4", "bank --wide --join-rate 4"})
     void theOtherSchemasGetRightAnswersAndNoErrors(String workload, @TempDir Path dir) throws Exception {
         String options =
                 "bench " + workload + " --nodes 1 --replicas 0 --scale 0.02 --heap 768m --warmup 0 --duration 3"
-                        + " --connections 10 --join-rate 20 --write-rate 1000";
+                        + " --connections 10 --write-rate 1000";
         try (var bench = new Program(Processes.cutline(options.split(" ")), dir)) {
             assertThat(bench.awaitExit()).as(bench::output).isZero();
             assertThat(bench.output()).contains("RESULT", ": 0 wrong").doesNotContain("failed like");

@@ -96,10 +96,13 @@ class ReplayTest {
     @Test
     void everyQueryOfTheWorkloadFindsRows() throws SQLException {
         for (QueryKind kind : QueryKind.values()) {
-            Query query = new QueryMix(DATA).draw(kind, new SplittableRandom(1));
-            assertThat(replay.answer(query, cut(0, 0)).rows())
-                    .as(query.inlined())
-                    .isPositive();
+            var random = new SplittableRandom(1);
+            long rows = 0;
+            // A word is in one order of a thousand, so on this little data most such queries find none.
+            for (int draws = kind == QueryKind.WORDS ? 20 : 1; draws > 0; draws--) {
+                rows += replay.answer(new QueryMix(DATA).draw(kind, random), cut(0, 0)).rows();
+            }
+            assertThat(rows).as("rows of %s", kind).isPositive();
         }
     }
 
