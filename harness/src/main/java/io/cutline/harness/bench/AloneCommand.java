@@ -1,7 +1,7 @@
 package io.cutline.harness.bench;
 
-import io.cutline.harness.load.Loader;
 import io.cutline.harness.history.Answer;
+import io.cutline.harness.load.Loader;
 import io.cutline.harness.load.QueryLoad;
 import io.cutline.harness.load.Sample;
 import io.cutline.harness.load.Schedule;

@@ -169,7 +169,9 @@ public final class BenchCommand implements Callable<Integer> {
                 return 0;
             }
             boolean checksLater = reporting.checksLater(records.dataset().profile());
-            require(!checksLater || !traffic.hasWideQueries() || reporting.checkSeconds.equals(Optional.of(0)), "the wide mix cannot be checked on full: give --check-seconds 0 to run it unchecked");
+            require(
+                    !checksLater || !traffic.hasWideQueries() || reporting.checkSeconds.equals(Optional.of(0)),
+                    "the wide mix cannot be checked on full: give --check-seconds 0 to run it unchecked");
             require(!checkWrites || !checksLater, "--check-writes needs the check in DuckDB");
             Outcome outcome = measure(target, router, records, loadSeconds);
             if (checksLater) {

@@ -45,7 +45,8 @@ final class TrafficOptions extends RateOptions {
             mapFallbackValue = "1",
             paramLabel = "NAME[=SHARE]",
             description =
-                    "Runs these queries instead of the mix: latest, spend, top, buyer, search, threeway, idle, export, aggregate," + " or any of the wide mix.")
+                    "Runs these queries instead of the mix: latest, spend, top, buyer, search, threeway, idle, export, aggregate,"
+                            + " or any of the wide mix.")
     Map<QueryKind, Double> queries = new EnumMap<>(QueryKind.class);
 
     @Option(
@@ -75,7 +76,10 @@ final class TrafficOptions extends RateOptions {
     @Option(names = "--progress", description = "Prints a line every ten seconds, from the start of the warm-up.")
     boolean progress;
 
-    @Option(names = "--unkind", description = "Writes change old orders and their suppliers, new orders have old dates, and a tenth of the suppliers change every 30 s.")
+    @Option(
+            names = "--unkind",
+            description =
+                    "Writes change old orders and their suppliers, new orders have old dates, and a tenth of the suppliers change every 30 s.")
     boolean unkind;
 
     boolean hasWideQueries() {
@@ -87,7 +91,8 @@ final class TrafficOptions extends RateOptions {
     }
 
     QueryMix mix(Dataset data, long seed) {
-        QueryMix fresh = !queries.isEmpty() ? new QueryMix(data, queries) : wide ? QueryMix.wide(data) : new QueryMix(data);
+        QueryMix fresh =
+                !queries.isEmpty() ? new QueryMix(data, queries) : wide ? QueryMix.wide(data) : new QueryMix(data);
         return dashboards
                 .map(count -> fresh.repeating(count, new SplittableRandom(seed)))
                 .orElse(fresh);

@@ -45,7 +45,9 @@ public final class Audit {
                     rows += expected.rows().size();
                     Rows answered = query.ask(cluster);
                     if (!answered.matches(expected)) {
-                        System.out.printf("WRONG %s %s%n%s%ngot %s%nexpected %s%n", panel.name(), query.parameters(), query.sql(), answered, expected);
+                        System.out.printf(
+                                "WRONG %s %s%n%s%ngot %s%nexpected %s%n",
+                                panel.name(), query.parameters(), query.sql(), answered, expected);
                         wrong++;
                     }
                 }

@@ -1,7 +1,7 @@
 package io.cutline.harness.dashboards;
 
-import io.cutline.harness.workload.WideMix;
 import io.cutline.harness.workload.Sql;
+import io.cutline.harness.workload.WideMix;
 import java.time.Duration;
 import java.time.LocalDateTime;
 import java.util.List;
@@ -126,13 +126,26 @@ public final class Bank extends Company {
 
     @Override
     WideMix wideMix(Duration history) {
-        return new WideMix(new WideMix.Facts("payments", "reference", "made_at", "cents", "state", "payer", history),
-new WideMix.Dimension("merchants", "merchant_id", "merchant_id", "merchant_id", "category", "country", List.of("name", "merchant_id")),
-new WideMix.Dimension("accounts", "iban", "iban", "payer", "frozen", "product", List.of("iban")),
-List.of(random -> Sql.of("s.category = ?", skewed(CATEGORIES, 2, random)),
-random -> Sql.of("s.country IN (?, ?)", skewed(COUNTRIES, 1, random), skewed(COUNTRIES, 1, random)),
-random -> Sql.of("s.fee_basis_points >= ?", random.nextInt(200, 245)),
-random -> Sql.of("(s.country = ? OR s.category = ?)", skewed(COUNTRIES, 1, random), skewed(CATEGORIES, 2, random))));
+        return new WideMix(
+                new WideMix.Facts("payments", "reference", "made_at", "cents", "state", "payer", history),
+                new WideMix.Dimension(
+                        "merchants",
+                        "merchant_id",
+                        "merchant_id",
+                        "merchant_id",
+                        "category",
+                        "country",
+                        List.of("name", "merchant_id")),
+                new WideMix.Dimension("accounts", "iban", "iban", "payer", "frozen", "product", List.of("iban")),
+                List.of(
+                        random -> Sql.of("s.category = ?", skewed(CATEGORIES, 2, random)),
+                        random -> Sql.of(
+                                "s.country IN (?, ?)", skewed(COUNTRIES, 1, random), skewed(COUNTRIES, 1, random)),
+                        random -> Sql.of("s.fee_basis_points >= ?", random.nextInt(200, 245)),
+                        random -> Sql.of(
+                                "(s.country = ? OR s.category = ?)",
+                                skewed(COUNTRIES, 1, random),
+                                skewed(CATEGORIES, 2, random))));
     }
 
     private void declareAppPanels() {

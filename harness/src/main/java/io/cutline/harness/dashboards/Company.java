@@ -1,7 +1,7 @@
 package io.cutline.harness.dashboards;
 
-import io.cutline.harness.workload.WideMix;
 import io.cutline.harness.workload.Sql;
+import io.cutline.harness.workload.WideMix;
 import java.time.Duration;
 import java.time.LocalDateTime;
 import java.time.temporal.ChronoUnit;
@@ -77,7 +77,8 @@ public abstract class Company {
     public final void widen() {
         WideMix mix = wideMix(retention);
         panels.clear();
-        WideMix.SHAPES.forEach(shape -> panels.add(new Panel(shape.toString(), 100 / WideMix.SHAPES.size(), (random, now) -> mix.draw(shape, random, now))));
+        WideMix.SHAPES.forEach(shape -> panels.add(new Panel(
+                shape.toString(), 100 / WideMix.SHAPES.size(), (random, now) -> mix.draw(shape, random, now))));
     }
 
     abstract WideMix wideMix(Duration history);

@@ -1,7 +1,7 @@
 package io.cutline.harness.dashboards;
 
-import io.cutline.harness.workload.WideMix;
 import io.cutline.harness.workload.Sql;
+import io.cutline.harness.workload.WideMix;
 import java.time.Duration;
 import java.time.LocalDateTime;
 import java.util.List;
@@ -141,13 +141,20 @@ public final class Helpdesk extends Company {
 
     @Override
     WideMix wideMix(Duration history) {
-        return new WideMix(new WideMix.Facts("tickets", "ticket_id", "created_at", "priority", "channel", "assignee_id", history),
-new WideMix.Dimension("contacts", "_id", "_id", "requester_id", "locale", "tenant_id", List.of("email")),
-new WideMix.Dimension("agents", "agent_id", "agent_id", "assignee_id", "available", "team", List.of("name")),
-List.of(random -> Sql.of("s.tenant_id = ?", skewed(tenants, TENANT_SKEW, random)),
-random -> Sql.of("s.locale IN (?, ?)", skewed(LOCALES, 1, random), skewed(LOCALES, 1, random)),
-random -> Sql.of("s.visits >= ?", random.nextInt(200, 450)),
-random -> Sql.of("(s.locale = ? OR s.visits >= ?)", skewed(LOCALES, 1, random), random.nextInt(400, 490))));
+        return new WideMix(
+                new WideMix.Facts("tickets", "ticket_id", "created_at", "priority", "channel", "assignee_id", history),
+                new WideMix.Dimension(
+                        "contacts", "_id", "_id", "requester_id", "locale", "tenant_id", List.of("email")),
+                new WideMix.Dimension(
+                        "agents", "agent_id", "agent_id", "assignee_id", "available", "team", List.of("name")),
+                List.of(
+                        random -> Sql.of("s.tenant_id = ?", skewed(tenants, TENANT_SKEW, random)),
+                        random -> Sql.of("s.locale IN (?, ?)", skewed(LOCALES, 1, random), skewed(LOCALES, 1, random)),
+                        random -> Sql.of("s.visits >= ?", random.nextInt(200, 450)),
+                        random -> Sql.of(
+                                "(s.locale = ? OR s.visits >= ?)",
+                                skewed(LOCALES, 1, random),
+                                random.nextInt(400, 490))));
     }
 
     private void declareAgentsPanels() {

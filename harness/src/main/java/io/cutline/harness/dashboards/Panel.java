@@ -1,14 +1,14 @@
 package io.cutline.harness.dashboards;
 
-import java.util.function.BiFunction;
-import io.cutline.harness.workload.Sql;
 import io.cutline.harness.compare.Rows;
+import io.cutline.harness.workload.Sql;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.LocalDateTime;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.random.RandomGenerator;
 
 /** One query of a dashboard, with its share of the traffic. Its SQL must order the rows fully. */

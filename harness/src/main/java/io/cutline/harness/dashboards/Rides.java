@@ -1,7 +1,7 @@
 package io.cutline.harness.dashboards;
 
-import io.cutline.harness.workload.WideMix;
 import io.cutline.harness.workload.Sql;
+import io.cutline.harness.workload.WideMix;
 import java.time.Duration;
 import java.time.LocalDateTime;
 import java.util.List;
@@ -109,12 +109,15 @@ public final class Rides extends Company {
 
     @Override
     WideMix wideMix(Duration history) {
-        return new WideMix(new WideMix.Facts("trips", "_id", "started", "fare", "state", "rider", history),
-new WideMix.Dimension("drivers", "_id", "_id", "driver", "vehicle", "city", List.of("licence")),
-new WideMix.Dimension("riders", "_id", "rider", "rider", "plan", "plan", List.of("rider")),
-List.of(random -> Sql.of("s.city = ? AND s.online", city(random)), random -> Sql.of("s.fleet = ?", fleet(random)),
-random -> Sql.of("s.city IN (?, ?, ?)", city(random), city(random), city(random)),
-random -> Sql.of("(s.city = ? OR s.fleet = ?)", city(random), fleet(random))));
+        return new WideMix(
+                new WideMix.Facts("trips", "_id", "started", "fare", "state", "rider", history),
+                new WideMix.Dimension("drivers", "_id", "_id", "driver", "vehicle", "city", List.of("licence")),
+                new WideMix.Dimension("riders", "_id", "rider", "rider", "plan", "plan", List.of("rider")),
+                List.of(
+                        random -> Sql.of("s.city = ? AND s.online", city(random)),
+                        random -> Sql.of("s.fleet = ?", fleet(random)),
+                        random -> Sql.of("s.city IN (?, ?, ?)", city(random), city(random), city(random)),
+                        random -> Sql.of("(s.city = ? OR s.fleet = ?)", city(random), fleet(random))));
     }
 
     private void declarePanels() {

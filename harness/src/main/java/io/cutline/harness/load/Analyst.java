@@ -1,10 +1,10 @@
 package io.cutline.harness.load;
 
-import io.cutline.harness.workload.QueryMix;
-import io.cutline.harness.workload.QueryKind;
 import io.cutline.harness.history.Answer;
 import io.cutline.harness.history.Digest;
 import io.cutline.harness.workload.Query;
+import io.cutline.harness.workload.QueryKind;
+import io.cutline.harness.workload.QueryMix;
 import io.cutline.tools.client.Cut;
 import io.cutline.tools.client.Router;
 import java.sql.Connection;
@@ -101,8 +101,7 @@ final class Analyst {
     }
 
     private Digest execute(Connection used, Query query) throws SQLException {
-        try (PreparedStatement statement = used.prepareStatement(
-                settings.inline() ? query.inlined() : query.sql())) {
+        try (PreparedStatement statement = used.prepareStatement(settings.inline() ? query.inlined() : query.sql())) {
             if (!settings.inline()) {
                 query.bind(statement);
             }

@@ -1,8 +1,8 @@
 package io.cutline.harness.load;
 
-import io.cutline.harness.workload.QueryMix;
-import io.cutline.harness.workload.QueryKind;
 import io.cutline.harness.workload.Dataset;
+import io.cutline.harness.workload.QueryKind;
+import io.cutline.harness.workload.QueryMix;
 import io.cutline.harness.workload.Table;
 import io.cutline.harness.workload.Write;
 import io.cutline.tools.client.BulkClient;
@@ -160,7 +160,8 @@ public final class Loader {
     public void nameCutFor(QueryMix mix) {
         if (mix.kinds().contains(QueryKind.MONTH_END)) {
             String path = "/_cuts/" + QueryMix.NAMED_CUT;
-            RestClient.Response named = rest.put(path, Json.write(Map.of("indices", List.of(Table.ORDERS.index(), Table.SUPPLIERS.index()))));
+            RestClient.Response named = rest.put(
+                    path, Json.write(Map.of("indices", List.of(Table.ORDERS.index(), Table.SUPPLIERS.index()))));
             if (!named.ok() && !rest.get(path).ok()) {
                 named.require();
             }

@@ -70,7 +70,9 @@ public record Window(
                         (double) span.done(run.joins()).filter(Sample::ok).count()),
                 span.perSecond(
                         span.done(run.joins()).mapToDouble(Sample.Join::rows).sum()),
-                Spread.of(joins.stream().filter(join -> join.ok() && join.kind() != QueryKind.MONTH_END).mapToDouble(Sample.Join::cutAgeMillis)),
+                Spread.of(joins.stream()
+                        .filter(join -> join.ok() && join.kind() != QueryKind.MONTH_END)
+                        .mapToDouble(Sample.Join::cutAgeMillis)),
                 Spread.ofLatency(bulks.stream()),
                 span.perSecond(offeredWrites),
                 span.perSecond(span.done(run.bulks())

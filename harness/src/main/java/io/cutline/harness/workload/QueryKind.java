@@ -1,8 +1,8 @@
 package io.cutline.harness.workload;
 
-import java.util.stream.Stream;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 
 /** The workload's queries, with {@code ?} for each parameter. */
 public enum QueryKind {

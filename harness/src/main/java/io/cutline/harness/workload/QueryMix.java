@@ -1,12 +1,12 @@
 package io.cutline.harness.workload;
 
-import java.util.stream.Collectors;
 import java.time.Duration;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Draws queries by their shares, each with fresh parameters. Immutable. */
@@ -23,8 +23,10 @@ public final class QueryMix {
     private static final LocalDateTime NOW = LocalDateTime.ofEpochSecond(Dataset.NOW_MILLIS / 1000, 0, ZoneOffset.UTC);
 
     private static final WideMix WIDE = new WideMix(
-            new WideMix.Facts("orders", "_id", "created_at", "amount_cents", "status", "buyer_id", Duration.ofDays(730)),
-            new WideMix.Dimension("suppliers", "_id", "domain", "domain", "category", "country", List.of("name", "rating")),
+            new WideMix.Facts(
+                    "orders", "_id", "created_at", "amount_cents", "status", "buyer_id", Duration.ofDays(730)),
+            new WideMix.Dimension(
+                    "suppliers", "_id", "domain", "domain", "category", "country", List.of("name", "rating")),
             new WideMix.Dimension("buyers", "_id", "buyer_id", "buyer_id", "tier", "region", List.of("buyer_id")),
             List.of(
                     random -> Sql.of("s.country = ? AND s.rating >= ?", country(random), rating(random)),
@@ -65,9 +67,13 @@ public final class QueryMix {
 
     /** What BI tools send, in equal shares. */
     public static QueryMix wide(Dataset data) {
-        return new QueryMix(data, Stream.of(QueryKind.values())
-                .filter(kind -> kind.isWide() && (kind != QueryKind.REGIONS || data.profile().tables().contains(Table.BUYERS)))
-                .collect(Collectors.toMap(kind -> kind, _ -> 1.0)));
+        return new QueryMix(
+                data,
+                Stream.of(QueryKind.values())
+                        .filter(kind -> kind.isWide()
+                                && (kind != QueryKind.REGIONS
+                                        || data.profile().tables().contains(Table.BUYERS)))
+                        .collect(Collectors.toMap(kind -> kind, _ -> 1.0)));
     }
 
     public List<QueryKind> kinds() {
@@ -123,7 +129,15 @@ public final class QueryMix {
             case THREEWAY -> Query.of(kind, country, rating, Terms.any(Terms.TIERS, random), since);
             case IDLE -> Query.of(kind, country, since);
             case EXPORT, AGGREGATE -> Query.of(kind);
-            case WORDS -> Query.of(kind, Sql.of(QueryKind.SPEND.sql().replace("GROUP BY", "AND match(o.description, ?) GROUP BY"), country, rating, since, data.word(random)));
+            case WORDS ->
+                Query.of(
+                        kind,
+                        Sql.of(
+                                QueryKind.SPEND.sql().replace("GROUP BY", "AND match(o.description, ?) GROUP BY"),
+                                country,
+                                rating,
+                                since,
+                                data.word(random)));
             case MONTH_END -> Query.of(kind, Sql.of(QueryKind.SPEND.sql(), country, rating, since));
             default -> Query.of(kind, WIDE.draw(kind, random, NOW));
         };

@@ -97,13 +97,15 @@ public final class WriteMix {
         double lot = random.nextDouble();
         if (lot < 0.35) {
             Write order = data.document(Table.ORDERS, share.id(nextOrder++));
-            return Optional.of(unkind && random.nextBoolean() ? order.with("created_at", Dataset.anyPastMillis(random)) : order);
+            return Optional.of(
+                    unkind && random.nextBoolean() ? order.with("created_at", Dataset.anyPastMillis(random)) : order);
         }
         if (lot < 0.60) {
             long from = !unkind && random.nextDouble() < 0.8 ? nextOrder - recentSlots : oldestOrder;
             return liveOrder(from)
                     .map(id -> data.document(Table.ORDERS, id).with("status", Terms.any(Terms.STATUSES, random)))
-                    .map(order -> unkind && random.nextBoolean() ? order.with("domain", data.anyDomain(random)) : order);
+                    .map(order ->
+                            unkind && random.nextBoolean() ? order.with("domain", data.anyDomain(random)) : order);
         }
         if (lot < 0.95) {
             return liveOrder(oldestOrder).map(id -> Write.delete(Table.ORDERS, id));

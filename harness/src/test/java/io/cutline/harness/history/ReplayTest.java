@@ -100,7 +100,8 @@ class ReplayTest {
             long rows = 0;
             // A word is in one order of a thousand, so on this little data most such queries find none.
             for (int draws = kind == QueryKind.WORDS ? 20 : 1; draws > 0; draws--) {
-                rows += replay.answer(new QueryMix(DATA).draw(kind, random), cut(0, 0)).rows();
+                rows += replay.answer(new QueryMix(DATA).draw(kind, random), cut(0, 0))
+                        .rows();
             }
             assertThat(rows).as("rows of %s", kind).isPositive();
         }

@@ -3,9 +3,9 @@ package io.cutline.harness.workload;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
-import java.util.Objects;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -36,14 +36,18 @@ class WriteMixTest {
         List<Write> orders = settledWrites(new WriteMix(data, Share.ALL, random, true), 20).stream()
                 .filter(write -> write.table() == Table.ORDERS && !write.isDelete())
                 .toList();
-        List<Write> updates = orders.stream().filter(write -> write.id() < LOADED).toList();
-        assertThat(updates.stream().filter(write -> write.id() < LOADED / 2).count()).isCloseTo(2_500, withinPercentage(10));
+        List<Write> updates =
+                orders.stream().filter(write -> write.id() < LOADED).toList();
+        assertThat(updates.stream().filter(write -> write.id() < LOADED / 2).count())
+                .isCloseTo(2_500, withinPercentage(10));
         assertThat(updates.stream().filter(write -> differs(write, 0)).count()).isCloseTo(2_500, withinPercentage(10));
         assertThat(orders.stream().filter(write -> differs(write, 4)).count()).isCloseTo(3_500, withinPercentage(10));
     }
 
     private boolean differs(Write order, int field) {
-        return !Objects.equals(order.values().get(field), data.document(Table.ORDERS, order.id()).values().get(field));
+        return !Objects.equals(
+                order.values().get(field),
+                data.document(Table.ORDERS, order.id()).values().get(field));
     }
 
     @Test
