@@ -13,14 +13,16 @@ truncation of a file, and held each against that rule. This was reading, except 
 | Ratis, on a follower | entries that the leader contradicts | On a voter they were never committed. A learner's were, and it now refuses. [It failed](bugs/08a-two-lost-disks.md). |
 | `GroupMachine.install` | the state before a snapshot | The snapshot is later, and has been opened. [It failed](bugs/rotten-snapshot.md). |
 | `MetadataMachine.install` | the same | The snapshot's checksum is verified first. |
-| `ManagedReplica.prepare` | a damaged or outdated replica, to `damaged/` | The peers are sure to have every write. [It failed](bugs/01-full-disks.md). What a rescue made outdated, an operator gave up. |
-| `ManagedReplica.tend` | `damaged/` | Its successor has caught up with those peers. |
+| `ReplicaLife.Closed` | a damaged or outdated replica, to `damaged/` | The peers are sure to have every write. [It failed](bugs/01-full-disks.md). What a rescue made outdated, an operator gave up. |
+| `ReplicaLife.CaughtUp` | `damaged/` | Its successor has caught up with those peers. |
 | `ReplicaFolder.setAside` | a second damaged replica, when one is aside | The same check has just passed again. |
-| `ManagedReplica.discard` | a replica that the metadata does not list | The metadata remembers deleting the index, or a listed voter's log reaches its commit mark. [It failed](bugs/forgotten-replicas.md) after a loss of metadata. |
+| `ReplicaLife.Dropped` | a replica that the metadata does not list | The metadata remembers deleting the index, or a listed voter's log reaches its commit mark. [It failed](bugs/forgotten-replicas.md) after a loss of metadata. |
 | Lucene | old commits and merged segments | A later commit holds them. Segments without a commit are damage, and no writer is opened on them. |
 | `Archives` | superseded rows that were kept for [named cuts](named-cuts.md) | No pin in a commit sees them. `Caretaker` lets a pin go only on proof that it was deleted, or never promised. |
 | `DataFolder`, `SnapshotReceiver`, `SpillFolder`, `WarmUp`, pins and scratch | trash, half a snapshot, temporary files | None is the copy of record of anything. |
 | `BackupWriter` | an unfinished backup | It was never reported as made. |
+
+[`ReplicaLife`](replica-life.md) makes its three decisions as a pure function, and is tested against the rule in every combination.
 
 ## What the rule still rests on
 

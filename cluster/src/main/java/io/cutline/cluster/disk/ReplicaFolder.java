@@ -81,6 +81,11 @@ public final class ReplicaFolder {
         return Files.exists(file(mark));
     }
 
+    /** For whoever would delete a replica that is not whole. A mark that cannot be looked up is no evidence of that. */
+    public boolean mayBeWhole() {
+        return !Files.notExists(path) && !Files.notExists(file(Mark.WHOLE));
+    }
+
     public void set(Mark mark, boolean present) throws IOException {
         Durable.mark(file(mark), present);
     }
@@ -96,7 +101,7 @@ public final class ReplicaFolder {
 
     /** Makes way for a new replica. If files are aside already, they are kept, and a blank that never caught up with them is not. */
     public void setAside() throws IOException {
-        if (Files.exists(aside) && has(Mark.WHOLE)) {
+        if (Files.exists(aside) && mayBeWhole()) {
             aside().keepAsForgotten();
         }
         if (Files.exists(aside)) {
@@ -175,8 +180,11 @@ public final class ReplicaFolder {
         Durable.mark(left, true);
     }
 
-    public void deleteAside() throws IOException {
+    public void deleteDraft() throws IOException {
         discard(draft());
+    }
+
+    public void deleteAside() throws IOException {
         discard(aside);
     }
 

@@ -1,20 +1,23 @@
 package io.cutline.cluster.recovery;
 
+import com.google.common.base.Suppliers;
 import io.cutline.cluster.data.GroupReplica;
-import io.cutline.cluster.data.Holdings;
-import io.cutline.cluster.data.LastWrite;
 import io.cutline.cluster.data.Remains;
 import io.cutline.cluster.data.Seed;
-import io.cutline.cluster.disk.ReplicaFolder;
 import io.cutline.cluster.disk.ReplicaFolder.Mark;
+import io.cutline.cluster.disk.ReplicaFolder;
 import io.cutline.cluster.meta.Command;
 import io.cutline.cluster.meta.LossPlan;
 import io.cutline.cluster.meta.MetadataSalvage;
+import io.cutline.cluster.recovery.ReplicaDecision.Disposal;
+import io.cutline.cluster.recovery.ReplicaDecision.Place;
+import io.cutline.cluster.recovery.ReplicaDecision.Progress;
+import io.cutline.cluster.recovery.ReplicaDecision.Question;
+import io.cutline.cluster.recovery.ReplicaDecision.Step;
+import io.cutline.cluster.recovery.ReplicaLife.Origin;
 import io.cutline.core.ErrorCode;
 import io.cutline.metadata.ClusterState;
-import io.cutline.metadata.Deletion;
 import io.cutline.metadata.GroupInfo;
-import io.cutline.raft.CommitMark;
 import io.cutline.raft.CorruptReplicaException;
 import io.cutline.raft.LostEntriesException;
 import io.cutline.raft.RaftReplica;
@@ -25,39 +28,43 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.apache.lucene.util.IORunnable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The life of one local replica, on a thread of its own. */
+/** One local replica, on a thread of its own. It gathers the facts, has {@link ReplicaLife} decide, and does what that says. */
 final class ManagedReplica {
     private static final Logger LOG = LoggerFactory.getLogger(ManagedReplica.class);
     private static final Duration LOOK_EVERY = Duration.ofMillis(100);
     private static final Duration LOOK_AT_REST_EVERY = Duration.ofMillis(400);
     private static final Duration LONGEST_BACKOFF = Duration.ofSeconds(10);
 
+    /** How far the replica has come in this process. It never goes back. */
+    private enum Stage {
+        FOUND,
+        ASSIGNED,
+        ADMITTED
+    }
+
     private final UUID id;
     private final ReplicaFolder folder;
     private final ReplicaManager.Context context;
     private final ReplicaCommands orders = new ReplicaCommands();
+    private final ReplicaFiles files;
+    private final PeerInquiry peers;
     private final FailureStreak failures = new FailureStreak();
     private final Thread thread;
     private final CompletableFuture<Void> retire = new CompletableFuture<>();
     private final CompletableFuture<Void> retired = new CompletableFuture<>();
+    private final AtomicReference<Stage> stage = new AtomicReference<>(Stage.FOUND);
+    private final AtomicReference<ReplicaCondition> condition;
     private volatile Optional<OpenReplica> open = Optional.empty();
-    private volatile boolean whole;
-    private volatile boolean damaged;
-    private volatile boolean admitted;
-    private volatile boolean wasAssigned;
-    private volatile boolean isLed;
-    private volatile String trouble = "";
-    /** Of files that are damaged, or ahead of their group. */
-    private volatile Optional<Remains> remains = Optional.empty();
 
     /** Present from when an override finds no intact replica of the metadata, until this one has been made afresh. */
     private volatile Optional<LossPlan> refounding = Optional.empty();
@@ -69,7 +76,9 @@ final class ManagedReplica {
         this.id = id;
         this.folder = folder;
         this.context = context;
-        this.whole = folder.has(Mark.WHOLE);
+        this.files = new ReplicaFiles(id, context.self(), folder, context.deleted());
+        this.peers = new PeerInquiry(files, context.peers(), orders);
+        this.condition = new AtomicReference<>(ReplicaCondition.found(folder.has(Mark.WHOLE)));
         this.thread = Thread.ofPlatform().name("replica-" + id).daemon().unstarted(this::run);
     }
 
@@ -91,8 +100,10 @@ final class ManagedReplica {
                 orders.rest(backoff);
             }
             if (orders.current() == ReplicaCommands.Plain.DELETE) {
-                whole = false;
-                discard();
+                become(ReplicaCondition::distrusted);
+                ClusterState state = context.metadata().state();
+                ReplicaLife dropped = files.dropped(state, condition.get().damaged(), stage.get() != Stage.FOUND);
+                dispose(dropped, files.groupIn(state), state);
             }
         } catch (IOException | InterruptedException e) {
             LOG.warn("Left the files of group {} behind: {}", id, e.toString());
@@ -101,152 +112,18 @@ final class ManagedReplica {
         }
     }
 
-    private void discard() throws IOException, InterruptedException {
-        ClusterState state = context.metadata().state();
-        if (!listing().isDeletedIn(state)) {
-            noteLeaving();
-        }
-        if (mayBeTheOnlyCopy(folder.aside(), state)) {
-            keepAsForgotten(folder.aside());
-        }
-        if (mayBeTheOnlyCopy(folder, state)) {
-            keepAsForgotten(folder);
-        } else {
-            LOG.info("Deleting the replica of group {}", id);
-        }
-        if (state.groups().noneMatch(group -> group.id().equals(id))) {
-            keepAsDeleted(state);
-        }
-        folder.delete();
-    }
-
-    /** A node that was away for the whole deletion does not know the index's name. */
-    private void keepAsDeleted(ClusterState state) throws IOException {
-        Optional<Map.Entry<String, Deletion>> deletion = state.deletions().entrySet().stream()
-                .filter(each -> each.getValue().groups().stream()
-                        .anyMatch(group -> group.id().equals(id)))
-                .findAny();
-        UUID index = deletion.map(each -> each.getValue().index())
-                .or(listing()::index)
-                .orElse(id);
-        for (ReplicaFolder files : List.of(folder, folder.aside())) {
-            if (files.has(Mark.WHOLE) && files.hasHadLeader()) {
-                context.deleted().keep(files, deletion.map(Map.Entry::getKey).orElse("_unknown"), index);
-            }
-        }
-    }
-
-    /** A disk that is too full for the note needs the deletion all the more. */
-    private void noteLeaving() {
-        try {
-            folder.noteLeaving();
-        } catch (IOException e) {
-            LOG.warn("Cannot note that group {} has left this node: {}", id, e.toString());
-        }
-    }
-
-    /** @param state one that does not list this replica */
-    private boolean mayBeTheOnlyCopy(ReplicaFolder files, ClusterState state) throws InterruptedException {
-        Listing listing = new Listing(id, context.self(), files);
-        Optional<GroupInfo> group =
-                state.groups().filter(listed -> listed.id().equals(id)).findAny();
-        // A newcomer may have caught up just before the replicas that it learnt from were lost.
-        boolean mayHaveOutlivedItsPeers = group.map(listed -> listed.shardCount() > 0 && predatesRescue(listed))
-                .orElse(true);
-        return !listing.isDeletedIn(state)
-                && (files.has(Mark.WHOLE) || (mayHaveOutlivedItsPeers && mayHoldWrites(files)))
-                && (damaged
-                        || listing.mayBeForgottenBy(state)
-                        || isOfUnknownPast(listing, state)
-                        || (group.isPresent() && isAheadOfPeers(files, group.get())));
-    }
-
-    private boolean mayHoldWrites(ReplicaFolder files) {
-        try {
-            return files.exists() && LastWrite.in(files.path(), id).isPresent();
-        } catch (IOException unknown) {
-            return true;
-        }
-    }
-
-    /** An older build left no stamp. So a replica that is found on disk without one may be of any group that had a leader. */
-    private boolean isOfUnknownPast(Listing listing, ClusterState state) {
-        return !wasAssigned
-                && !listing.isStamped()
-                && state.groups().noneMatch(group -> group.id().equals(id))
-                && folder.hasHadLeader();
-    }
-
-    /** As after an accepted loss, or when the metadata has forgotten a move. Peers that do not answer count as behind. */
-    private boolean isAheadOfPeers(ReplicaFolder files, GroupInfo group) throws InterruptedException {
-        long committed = CommitMark.of(ReplicaFolder.logIn(files.path(), group));
-        Supplier<PeerReports> ask = () -> new PeerReports(
-                group, context.peers().askPeers(group.voterHosts(), id).join());
-        if (group.shardCount() == 0) {
-            return !ask.get().reach(committed);
-        }
-        // The mark trails what was acknowledged. Raft keeps such writes, unless it has gone on without this copy of
-        // them.
-        boolean wasGivenUp = !files.path().equals(folder.path()) || predatesRescue(group) || files.has(Mark.AHEAD);
-        Holdings holdings;
-        try {
-            holdings = Holdings.in(
-                    files.path(), id, wasGivenUp || committed == CommitMark.NONE ? Long.MAX_VALUE : committed);
-        } catch (IOException unknown) {
-            return true;
-        }
-        long start = System.nanoTime();
-        PeerReports peers = ask.get();
-        while (!peers.contain(holdings)
-                && peers.areAboutToApply(holdings.lastIndex())
-                && System.nanoTime() - start < LONGEST_BACKOFF.toNanos()) {
-            Thread.sleep(LOOK_EVERY);
-            peers = ask.get();
-        }
-        return !peers.contain(holdings) || !peers.reach(committed);
-    }
-
-    /** For when the replica has caught up with its group, which may itself have lost what the files that were set aside hold. */
-    private void disposeOfAside(GroupInfo group) throws IOException, InterruptedException {
-        if (group.shardCount() > 0 && folder.aside().has(Mark.WHOLE) && isAheadOfPeers(folder.aside(), group)) {
-            keepAsForgotten(folder.aside());
-        }
-        folder.deleteAside();
-    }
-
-    private void keepAsForgotten(ReplicaFolder files) throws IOException {
-        LOG.warn(
-                "The cluster goes on without this node's replica of group {}. That may be the only copy of some writes, so it"
-                        + " is kept in {} until you delete it",
-                id,
-                files.keepAsForgotten());
-    }
-
-    private Listing listing() {
-        return new Listing(id, context.self(), folder);
+    private void become(UnaryOperator<ReplicaCondition> transition) {
+        condition.updateAndGet(transition);
     }
 
     /** Returns when the replica is closed again, or could not be opened. */
     private void keep(ReplicaAssignment assignment) throws InterruptedException {
         long start = System.nanoTime();
         try {
-            if (refounding.isPresent()) {
-                if (!assignment.group().members().equals(List.of(context.self()))) {
-                    return;
-                }
-                salvageMetadata(assignment.group(), refounding.get());
-            }
-            if (awaitsSalvage(assignment.group())) {
-                salvage(assignment);
-            }
-            if (!awaitsOperator(assignment)
-                    && isBeyondDoubt(assignment.group())
-                    && prepare(assignment.group(), assignment.seed())) {
+            if (makeReady(assignment)) {
                 try (OpenReplica replica = open(assignment)) {
                     open = Optional.of(replica);
-                    damaged = false;
-                    trouble = "";
-                    remains = Optional.empty();
+                    become(ReplicaCondition::opened);
                     tend(replica);
                 } catch (LostEntriesException e) {
                     markAhead();
@@ -262,30 +139,156 @@ final class ManagedReplica {
                 assess(assignment);
             }
             // Damaged files that are tried again only wait for their peers.
-            if (!damaged) {
+            if (!condition.get().damaged()) {
                 failures.failed(System.nanoTime());
             }
             noteFailure(e);
         }
     }
 
+    /** Makes the folder fit to be opened, or says that it is not. */
+    private boolean makeReady(ReplicaAssignment assignment) throws IOException, InterruptedException {
+        GroupInfo group = assignment.group();
+        Supplier<Optional<String>> objection =
+                Suppliers.memoize(() -> context.starts().objectionTo(group));
+        Progress progress = Progress.NONE;
+        while (true) {
+            ReplicaLife closed = new ReplicaLife.Closed(
+                    files.disk(group, assignment.epoch()), condition.get(), assignment.epoch(), originOf(assignment));
+            switch (closed.decide(progress)) {
+                case ReplicaDecision.Ask(Question question) ->
+                    progress = progress.with(question, answer(question, group, objection));
+                case ReplicaDecision.First(Step step) -> {
+                    progress = progress.after(step);
+                    take(step, assignment);
+                }
+                case ReplicaDecision.Open(List<Step> steps) -> {
+                    for (Step step : steps) {
+                        take(step, assignment);
+                    }
+                    return !steps.contains(Step.SOW) || condition.get().whole();
+                }
+                case ReplicaDecision.Wait(ReplicaDecision.Reason reason) -> {
+                    explain(reason, objection).ifPresent(why -> become(now -> now.withTrouble(why)));
+                    return false;
+                }
+                case ReplicaDecision.Finish finish -> throw new IllegalStateException("it is wanted, but " + finish);
+            }
+        }
+    }
+
+    private Origin originOf(ReplicaAssignment assignment) {
+        if (refounding.isPresent()) {
+            return Origin.LOSS_PLAN;
+        }
+        return assignment.seed().isPresent() ? Origin.SNAPSHOT : Origin.NONE;
+    }
+
+    /** Deletes or keeps files that no replica will be opened from. Only a listed group's peers are asked. */
+    private void dispose(ReplicaLife life, Optional<GroupInfo> group, ClusterState state)
+            throws IOException, InterruptedException {
+        Progress progress = Progress.NONE;
+        while (true) {
+            ReplicaDecision decision = life.decide(progress);
+            switch (decision) {
+                case ReplicaDecision.Ask(Question question) ->
+                    progress = progress.with(question, answer(question, group.orElseThrow(), Optional::empty));
+                case ReplicaDecision.First(Step step) -> {
+                    progress = progress.after(step);
+                    files.take(step, group);
+                }
+                case ReplicaDecision.Finish(List<Disposal> disposals) -> {
+                    for (Disposal disposal : disposals) {
+                        files.carryOut(disposal, state);
+                    }
+                    return;
+                }
+                case ReplicaDecision.Open _, ReplicaDecision.Wait _ ->
+                    throw new IllegalStateException("they are not wanted, but " + decision);
+            }
+        }
+    }
+
+    private boolean answer(Question question, GroupInfo group, Supplier<Optional<String>> objection)
+            throws InterruptedException {
+        return switch (question) {
+            case IS_IN_DOUBT -> objection.get().isPresent();
+            case A_PEER_LEADS -> peers.haveLeader(group);
+            case PEERS_HAVE_EVERY_WRITE ->
+                peers.haveEveryWrite(group, condition.get().damaged());
+            case A_PEER_CONTAINS_THE_FILES -> peers.contain(Place.FILES, group);
+            case A_PEER_CONTAINS_THE_ASIDE -> peers.contain(Place.ASIDE, group);
+        };
+    }
+
+    /** Empty if the replica's trouble stays as it is. */
+    private Optional<String> explain(ReplicaDecision.Reason reason, Supplier<Optional<String>> objection) {
+        return switch (reason) {
+            case NOT_YET_REFOUNDED -> Optional.empty();
+            case AHEAD_OF_ITS_GROUP ->
+                Optional.of(
+                        "it holds writes that its group has lost, and keeps them until `cutline admin accept-data-loss`");
+            case IN_DOUBT -> objection.get();
+            case FORGOTTEN_MOVE ->
+                Optional.of(
+                        "its group was moved or replaced, which the metadata has forgotten. Look in other nodes' forgotten/");
+            case NO_SOURCE ->
+                Optional.of(
+                                "its files are missing or out of date, and no intact replica answers that is sure to have every write")
+                        .filter(_ -> !condition.get().damaged());
+        };
+    }
+
+    private void take(Step step, ReplicaAssignment assignment) throws IOException, InterruptedException {
+        GroupInfo group = assignment.group();
+        switch (step) {
+            case SALVAGE_METADATA -> salvageMetadata(group, refounding.orElseThrow());
+            case SALVAGE -> salvage(assignment);
+            case REPORT_LOSS -> {
+                assess(assignment);
+                tellOfLoss(assignment.epoch().orElseThrow());
+                become(ReplicaCondition::distrusted);
+            }
+            case WITHDRAW_NOTE -> orders.await(context.starts().resume(group), group);
+            case DECLARE_OUTDATED -> become(ReplicaCondition::outdated);
+            case SET_ASIDE -> {
+                String why = condition.get().damaged() ? "damaged" : "outdated";
+                LOG.warn("Setting aside the {} replica of group {}, to rebuild it from a peer", why, id);
+                become(ReplicaCondition::distrusted);
+                files.take(step, Optional.of(group));
+            }
+            case SOW -> sow(assignment.seed().orElseThrow());
+            case MAKE_BLANK -> {
+                become(now -> now.withDamage(false));
+                files.take(step, Optional.of(group));
+            }
+            case MARK_WHOLE -> {
+                files.take(step, Optional.of(group));
+                become(ReplicaCondition::madeWhole);
+            }
+            case KEEP_AS_OUTGROWN, KEEP_AS_FORGOTTEN, MARK_BEGUN_AFTER_RESCUE, NOTE_LEAVING ->
+                files.take(step, Optional.of(group));
+        }
+    }
+
+    private void sow(Seed seed) throws IOException {
+        become(now -> now.withDamage(false));
+        boolean isDone = folder.makeWhole(draft -> seed.fill(draft, () -> !orders.isOver() && !retire.isDone()));
+        become(isDone ? ReplicaCondition::madeWhole : ReplicaCondition::distrusted);
+    }
+
     /** Comes before the replica's trouble is told, for an override waits only until then. */
     private void assess(ReplicaAssignment assignment) {
         try {
-            if (remains.isEmpty()
+            if (condition.get().remains().isEmpty()
                     && folder.has(Mark.WHOLE)
                     && assignment.salvage().isPresent()) {
-                remains = Optional.of(assignment.salvage().get().assess(folder.path()));
+                Remains left = assignment.salvage().get().assess(folder.path());
+                become(now -> now.withRemains(left));
             }
         } catch (IOException | RuntimeException e) {
             LOG.warn("Cannot tell what is left of the replica of group {}", id, e);
         }
-    }
-
-    private boolean awaitsSalvage(GroupInfo group) {
-        return group.rescue().salvaged()
-                && group.members().equals(List.of(context.self()))
-                && !folder.has(Mark.begunAfter(group.rescue().number()));
     }
 
     private void salvage(ReplicaAssignment assignment) throws IOException {
@@ -297,8 +300,7 @@ final class ManagedReplica {
             assignment.salvage().orElseThrow().copy(folder.path(), draft.path(), context.self());
             draft.set(Mark.WHOLE, true);
         });
-        whole = true;
-        damaged = false;
+        become(now -> now.madeWhole().withDamage(false));
     }
 
     private void salvageMetadata(GroupInfo group, LossPlan plan) throws IOException {
@@ -306,8 +308,7 @@ final class ManagedReplica {
             MetadataSalvage.copy(folder.path(), draft.path(), group, plan, context.self());
             draft.set(Mark.WHOLE, true);
         });
-        whole = true;
-        damaged = false;
+        become(now -> now.madeWhole().withDamage(false));
         refounding = Optional.empty();
     }
 
@@ -319,13 +320,16 @@ final class ManagedReplica {
 
     /** Why it cannot go on from its own files, if so. */
     Optional<String> flaw() {
-        return Optional.of(trouble).filter(why -> !why.isEmpty() && (damaged || !whole));
+        ReplicaCondition now = condition.get();
+        return Optional.of(now.trouble()).filter(why -> !why.isEmpty() && !now.isIntact());
     }
 
     private void noteFailure(Throwable failure) {
-        damaged = damaged || failure instanceof CorruptReplicaException;
-        if (!orders.isOver() && !trouble.equals(failure.toString())) {
-            trouble = failure.toString();
+        if (failure instanceof CorruptReplicaException) {
+            become(now -> now.withDamage(true));
+        }
+        if (!orders.isOver() && !condition.get().trouble().equals(failure.toString())) {
+            become(now -> now.withTrouble(failure.toString()));
             LOG.warn("The replica of group {} failed", id, failure);
         }
     }
@@ -338,19 +342,6 @@ final class ManagedReplica {
         folder.set(Mark.AHEAD, true);
     }
 
-    /** The only copy of writes that the group has lost stays as it is, closed and complained of, until that loss is accepted. */
-    private boolean awaitsOperator(ReplicaAssignment assignment) {
-        boolean waits = assignment.epoch().stream().anyMatch(epoch -> folder.has(Mark.aheadIn(epoch)))
-                && !predatesRescue(assignment.group());
-        if (waits) {
-            assess(assignment);
-            tellOfLoss(assignment.epoch().orElseThrow());
-            whole = false;
-            trouble = "it holds writes that its group has lost, and keeps them until `cutline admin accept-data-loss`";
-        }
-        return waits;
-    }
-
     private void tellOfLoss(int epoch) {
         context.metadata().state().indices().values().stream()
                 .filter(index -> !index.lostWrites() && toldOfLoss.isDone())
@@ -358,123 +349,12 @@ final class ManagedReplica {
                 .forEach(index -> toldOfLoss = context.metadata().submit(new Command.NoteLoss(index.uuid(), epoch)));
     }
 
-    /** A replica that a peer leads is not the only one, whatever the metadata thinks it may be. */
-    private boolean isBeyondDoubt(GroupInfo group) throws IOException, InterruptedException {
-        Optional<String> objection = context.starts().objectionTo(group);
-        if (objection.isPresent() && !(whole && askPeers(group).haveLeader())) {
-            trouble = objection.get();
-            return false;
-        }
-        if (whole && objection.isEmpty()) {
-            orders.await(context.starts().resume(group), group);
-        }
-        return true;
-    }
-
-    /** Makes the folder fit to be opened, or says that it is not. An empty replica of a started group needs peers to learn from. */
-    private boolean prepare(GroupInfo group, Optional<Seed> seed) throws IOException, InterruptedException {
-        boolean outdated = folder.exists() && (isOutgrown(group) || predatesRescue(group) || folder.has(Mark.AHEAD));
-        whole = whole && !outdated;
-        remains = remains.filter(_ -> !outdated);
-        // Only a group that has started is moved. A peer that was away meanwhile has a blank, which passes for intact.
-        if (!group.started() && !whole && folder.hasLeft()) {
-            trouble =
-                    "its group was moved or replaced, which the metadata has forgotten. Look in other nodes' forgotten/";
-            return false;
-        }
-        // Metadata that has gone back may have forgotten the start.
-        boolean started = group.started() || listing().isStamped();
-        if (folder.exists() && !damaged && !outdated && (whole || started)) {
-            return true;
-        }
-        if (started && !peersHaveEveryWrite(group)) {
-            if (!damaged) {
-                trouble =
-                        "its files are missing or out of date, and no intact replica answers that is sure to have every write";
-            }
-            // Damaged files are tried again, in case an operator has put them right.
-            return damaged && !outdated && folder.exists();
-        }
-        if (folder.exists() && isOutgrown(group)) {
-            keepOutgrown();
-        } else if (folder.has(Mark.WHOLE) && outdated && (damaged || isAheadOfPeers(folder, group))) {
-            keepAsForgotten(folder);
-        } else if (folder.exists() && (damaged || outdated)) {
-            LOG.warn(
-                    "Setting aside the {} replica of group {}, to rebuild it from a peer",
-                    damaged ? "damaged" : "outdated",
-                    id);
-            whole = false;
-            folder.setAside();
-        }
-        damaged = false;
-        if (!started && seed.isPresent()) {
-            return sow(group, seed.get());
-        }
-        folder.create();
-        folder.set(Mark.begunAfter(group.rescue().number()), group.rescue().number() > 0);
-        if (!started) {
-            markWhole();
-        }
-        return true;
-    }
-
-    /** A voter begins with a snapshot's documents. A learner begins as a blank, which its leader fills. */
-    private boolean sow(GroupInfo group, Seed seed) throws IOException {
-        if (!group.members().contains(context.self())) {
-            folder.create();
-            return true;
-        }
-        whole = folder.makeWhole(draft -> seed.fill(draft, () -> !orders.isOver() && !retire.isDone()));
-        return whole;
-    }
-
-    /** It may have led alone from an old disk, and then no peer has what it acknowledged. */
-    private void keepOutgrown() throws IOException {
-        LOG.warn(
-                "The replica of group {} is from its time as the only one, and will be rebuilt from a peer. If it has taken writes"
-                        + " since the group grew, the group has lost them. It is kept in {} until you delete it",
-                id,
-                folder.keepAsForgotten());
-    }
-
-    private boolean isOutgrown(GroupInfo group) {
-        // If its move was given up, it may be the only voter still, and must hand the group back.
-        boolean mayBeAlone = isGoingAlone(group) || group.abandoned().contains(context.self());
-        return !group.members().equals(List.of(context.self()))
-                && (folder.has(Mark.ALONE) || (folder.has(Mark.GOING_ALONE) && !mayBeAlone));
-    }
-
-    private boolean isGoingAlone(GroupInfo group) {
-        List<String> self = List.of(context.self());
-        return group.target().equals(self) && !group.members().equals(self);
-    }
-
-    private boolean predatesRescue(GroupInfo group) {
-        GroupInfo.Rescue rescue = group.rescue();
-        return rescue.number() > 0
-                && !rescue.survivors().contains(context.self())
-                && !folder.has(Mark.begunAfter(rescue.number()));
-    }
-
-    private boolean peersHaveEveryWrite(GroupInfo group) throws InterruptedException {
-        // What a replica held before a rescue, an operator has given up.
-        long committed = damaged && !predatesRescue(group) ? CommitMark.of(log(group)) : CommitMark.NONE;
-        return askPeers(group).haveEveryWrite(committed);
-    }
-
-    private PeerReports askPeers(GroupInfo group) throws InterruptedException {
-        return new PeerReports(group, orders.await(context.peers().askPeers(group.voterHosts(), id), group));
-    }
-
-    private Path log(GroupInfo group) {
-        return ReplicaFolder.logIn(folder.path(), group);
-    }
-
     private OpenReplica open(ReplicaAssignment assignment) throws IOException, InterruptedException {
+        boolean whole = condition.get().whole();
+        Path log = ReplicaFolder.logIn(folder.path(), assignment.group());
         // Before the first checkpoint nothing else would miss it, and a new log would pass for an old disk.
-        if (whole && assignment.group().started() && Files.notExists(log(assignment.group()))) {
-            throw new CorruptReplicaException(log(assignment.group()) + " is missing", null);
+        if (whole && assignment.group().started() && Files.notExists(log)) {
+            throw new CorruptReplicaException(log + " is missing", null);
         }
         context.opening().acquire();
         try {
@@ -498,41 +378,41 @@ final class ManagedReplica {
 
     private void tend(OpenReplica replica) throws IOException, InterruptedException {
         Reconfigurer reconfigurer = new Reconfigurer(replica, orders, context);
-        Listing listing = listing();
+        Listing listing = files.listing();
         List<String> self = List.of(context.self());
         CompletableFuture<Void> resumed = CompletableFuture.completedFuture(null);
         while (orders.current() instanceof ReplicaCommands.Keep(ReplicaAssignment assignment)) {
             GroupInfo group = assignment.group();
             boolean logIsAlone = replica.raft().status().members().equals(self);
-            if (refounding.isPresent()
-                    || predatesRescue(group)
-                    || awaitsSalvage(group)
-                    || (logIsAlone && isOutgrown(group))) {
+            ReplicaLife.Marked marked = files.marked(group);
+            if (refounding.isPresent() || marked.mustClose(logIsAlone)) {
                 return;
             }
             replica.throwIfFailed();
             listing.note(context.metadata().state());
-            replica.sampleCommitIndex();
-            isLed = replica.isLed();
+            replica.sample();
             replica.raft().expectMembers(new Roll(group.members(), group.target(), group.abandoned()));
             replica.raft().expectLearners(group.learners().hosts());
             // It stays for as long as the log names no other voter, however long a newcomer takes to catch up.
-            folder.set(Mark.ALONE, logIsAlone && group.members().equals(self));
+            folder.set(Mark.ALONE, logIsAlone && marked.isOnlyVoter());
             // This comes before the change, which only this replica can make, and goes only once the other mark stands
             // for it.
-            if (isGoingAlone(group) || group.members().equals(self)) {
-                folder.set(Mark.GOING_ALONE, isGoingAlone(group));
+            if (marked.isGoingAlone() || marked.isOnlyVoter()) {
+                folder.set(Mark.GOING_ALONE, marked.isGoingAlone());
             }
-            if (!damaged && replica.hasJoined(group, context.self())) {
-                admitted = true;
+            if (!condition.get().damaged() && replica.hasJoined(group, context.self())) {
+                stage.set(Stage.ADMITTED);
                 failures.serves(System.nanoTime());
-                markWhole();
-                disposeOfAside(group);
+                take(Step.MARK_WHOLE, assignment);
+                folder.deleteDraft();
+                if (folder.aside().exists()) {
+                    dispose(files.caughtUp(group), Optional.of(group), context.metadata().state());
+                }
                 resumed = resumed.isDone() ? context.starts().resume(group) : resumed;
             }
-            if (damaged) {
+            if (condition.get().damaged()) {
                 reconfigurer.stepDown(group);
-                if (peersHaveEveryWrite(group)) {
+                if (peers.haveEveryWrite(group, true)) {
                     return;
                 }
             }
@@ -542,14 +422,9 @@ final class ManagedReplica {
                 reconfigurer.stepDown(group);
                 retired.complete(null);
             }
-            boolean atRest = whole && group.started() && !group.moving();
+            boolean atRest = condition.get().whole() && group.started() && !group.moving();
             orders.rest(atRest ? LOOK_AT_REST_EVERY : LOOK_EVERY);
         }
-    }
-
-    private void markWhole() throws IOException {
-        folder.set(Mark.WHOLE, true);
-        whole = true;
     }
 
     /** Slow. A damaged replica goes on serving until its peers can do without it. */
@@ -558,11 +433,10 @@ final class ManagedReplica {
             try {
                 replica.replica().verify();
                 // Every file has just been read whole, so an earlier error was a passing one.
-                if (damaged
+                if (condition.get().damaged()
                         && open.equals(Optional.of(replica))
                         && replica.raft().status().members().equals(List.of(context.self()))) {
-                    damaged = false;
-                    trouble = "";
+                    become(now -> now.withDamage(false).withTrouble(""));
                 }
             } catch (IOException | RuntimeException | InternalError e) {
                 // Anything else, such as the replica closing meanwhile, is no sign of damage.
@@ -577,31 +451,34 @@ final class ManagedReplica {
     CompletableFuture<ReplicaReport> report(boolean everyTerm) {
         return open.map(replica -> replica.report().thenApply(Optional::of))
                 .orElse(CompletableFuture.completedFuture(Optional.empty()))
-                .thenApply(running -> new ReplicaReport(
-                        whole && !damaged,
-                        running,
-                        retire.isDone(),
-                        trouble,
-                        remains(everyTerm),
-                        open.filter(replica -> !replica.replica().isCleared()).isPresent()));
+                .thenApply(running -> {
+                    ReplicaCondition now = condition.get();
+                    return new ReplicaReport(
+                            now.isIntact(),
+                            running,
+                            retire.isDone(),
+                            now.trouble(),
+                            remains(now, everyTerm),
+                            open.filter(replica -> !replica.replica().isCleared()).isPresent());
+                });
     }
 
-    private Optional<Remains> remains(boolean everyTerm) {
-        return whole && open.map(OpenReplica::replica).orElse(null) instanceof GroupReplica replica
-                ? Optional.of(replica.remains(!damaged, everyTerm))
-                : remains;
+    private Optional<Remains> remains(ReplicaCondition now, boolean everyTerm) {
+        return now.whole() && open.map(OpenReplica::replica).orElse(null) instanceof GroupReplica replica
+                ? Optional.of(replica.remains(!now.damaged(), everyTerm))
+                : now.remains();
     }
 
     CompletableFuture<Void> force(
             List<String> survivors, long leastTerm, Optional<RaftReplica.Sighting> seen, IORunnable first) {
         return open.orElseThrow(
-                        () -> ErrorCode.UNAVAILABLE.error("the replica of group ", id, " is not open: ", trouble))
+                        () -> ErrorCode.UNAVAILABLE.error("the replica of group ", id, " is not open: ", condition.get().trouble()))
                 .raft()
                 .forceMembers(survivors, leastTerm, seen, first);
     }
 
     void assign(ReplicaAssignment assignment) {
-        wasAssigned = true;
+        stage.compareAndSet(Stage.FOUND, Stage.ASSIGNED);
         orders.give(new ReplicaCommands.Keep(assignment));
     }
 
@@ -626,7 +503,7 @@ final class ManagedReplica {
 
     /** Whether this replica has reason to think that its group can fill a new one. Never waits. */
     boolean seesProgress() {
-        return isOpen() && whole && !damaged && isLed;
+        return condition.get().isIntact() && open.filter(OpenReplica::wasLed).isPresent();
     }
 
     Optional<Duration> failingFor() {
@@ -634,7 +511,7 @@ final class ManagedReplica {
     }
 
     boolean wasAdmitted() {
-        return admitted;
+        return stage.get() == Stage.ADMITTED;
     }
 
     boolean hasEnded() {

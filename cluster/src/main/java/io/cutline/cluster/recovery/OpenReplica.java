@@ -18,6 +18,7 @@ final class OpenReplica implements AutoCloseable {
     private final Replica replica;
     private final CompletableFuture<Throwable> failure;
     private volatile long recentCommitIndex = -1;
+    private volatile boolean wasLed;
     private long sample = -1;
     private long sampledNanos = System.nanoTime();
 
@@ -47,7 +48,9 @@ final class OpenReplica implements AutoCloseable {
                 && (status.members().contains(self) || group.learners().hosts().contains(self));
     }
 
-    void sampleCommitIndex() {
+    /** Notes what others may ask about without waiting. */
+    void sample() {
+        wasLed = isLed();
         if (System.nanoTime() - sampledNanos >= SAMPLE_NANOS) {
             sampledNanos = System.nanoTime();
             recentCommitIndex = sample;
@@ -74,8 +77,12 @@ final class OpenReplica implements AutoCloseable {
                 status, confirmed, recentCommitIndex, counts, shortOfSpace, syncedIndex, nanos));
     }
 
-    /** Whether it leads and may serve, or follows a leader. */
-    boolean isLed() {
+    /** Whether, at the last sample, it led and might serve, or followed a leader. */
+    boolean wasLed() {
+        return wasLed;
+    }
+
+    private boolean isLed() {
         RaftReplica.Status status = raft().status();
         return switch (status.role()) {
             case LEADER -> replica().isCleared();

@@ -8,7 +8,7 @@ public final class JoinAnyPeer {
     private JoinAnyPeer() {}
 
     @StandIn(in = ManagedReplica.class)
-    static boolean peersHaveEveryWrite(ManagedReplica replica, GroupInfo group) {
+    static boolean haveEveryWrite(PeerInquiry peers, GroupInfo group, boolean isDamaged) {
         return true;
     }
 }
