@@ -137,6 +137,7 @@ Every entry is listed below by subject, with the earlier or more basic ones firs
 - [Known losses, and keeping what is sound](known-losses.md)
 - [Witnesses: noticing a group that has gone back](witnesses.md)
 - [What deletes data](what-deletes-data.md)
+- [A replica's life as a pure function](replica-life.md)
 - [Taking back a deleted or forgotten index](adopt.md)
 
 ## Formats and upgrades

@@ -219,7 +219,8 @@ final class Diagnosis {
         if (survey.leader(group)
                 .flatMap(node -> survey.report(group, node))
                 .filter(ReplicaReport::uncleared)
-                .filter(_ -> state.indexOf(group.id()).filter(IndexInfo::lostWrites).isEmpty())
+                .filter(_ ->
+                        state.indexOf(group.id()).filter(IndexInfo::lostWrites).isEmpty())
                 .isPresent()) {
             fatal.add(
                     what

@@ -4,8 +4,8 @@ import com.google.common.base.Suppliers;
 import io.cutline.cluster.data.GroupReplica;
 import io.cutline.cluster.data.Remains;
 import io.cutline.cluster.data.Seed;
-import io.cutline.cluster.disk.ReplicaFolder.Mark;
 import io.cutline.cluster.disk.ReplicaFolder;
+import io.cutline.cluster.disk.ReplicaFolder.Mark;
 import io.cutline.cluster.meta.Command;
 import io.cutline.cluster.meta.LossPlan;
 import io.cutline.cluster.meta.MetadataSalvage;
@@ -406,7 +406,10 @@ final class ManagedReplica {
                 take(Step.MARK_WHOLE, assignment);
                 folder.deleteDraft();
                 if (folder.aside().exists()) {
-                    dispose(files.caughtUp(group), Optional.of(group), context.metadata().state());
+                    dispose(
+                            files.caughtUp(group),
+                            Optional.of(group),
+                            context.metadata().state());
                 }
                 resumed = resumed.isDone() ? context.starts().resume(group) : resumed;
             }
@@ -459,7 +462,8 @@ final class ManagedReplica {
                             retire.isDone(),
                             now.trouble(),
                             remains(now, everyTerm),
-                            open.filter(replica -> !replica.replica().isCleared()).isPresent());
+                            open.filter(replica -> !replica.replica().isCleared())
+                                    .isPresent());
                 });
     }
 
@@ -471,8 +475,11 @@ final class ManagedReplica {
 
     CompletableFuture<Void> force(
             List<String> survivors, long leastTerm, Optional<RaftReplica.Sighting> seen, IORunnable first) {
-        return open.orElseThrow(
-                        () -> ErrorCode.UNAVAILABLE.error("the replica of group ", id, " is not open: ", condition.get().trouble()))
+        return open.orElseThrow(() -> ErrorCode.UNAVAILABLE.error(
+                        "the replica of group ",
+                        id,
+                        " is not open: ",
+                        condition.get().trouble()))
                 .raft()
                 .forceMembers(survivors, leastTerm, seen, first);
     }

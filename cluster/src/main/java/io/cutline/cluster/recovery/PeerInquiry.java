@@ -43,7 +43,8 @@ record PeerInquiry(ReplicaFiles files, ReplicaCalls calls, ReplicaCommands order
         if (group.shardCount() == 0) {
             return ask.get().reach(committed);
         }
-        // The mark trails what was acknowledged. Raft keeps such writes, unless it has gone on without this copy of them.
+        // The mark trails what was acknowledged. Raft keeps such writes, unless it has gone on without this copy of
+        // them.
         boolean wasGivenUp = place == Place.ASIDE
                 || files.marked(group).predatesRescue()
                 || files.folder().has(Mark.AHEAD);

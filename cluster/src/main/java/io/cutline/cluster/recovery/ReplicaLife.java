@@ -128,7 +128,8 @@ sealed interface ReplicaLife {
             if (isOutdated() && !progress.done().contains(Step.DECLARE_OUTDATED)) {
                 return new First(Step.DECLARE_OUTDATED);
             }
-            // Only a group that has started is moved. A peer that was away meanwhile has a blank, which passes for intact.
+            // Only a group that has started is moved. A peer that was away meanwhile has a blank, which passes for
+            // intact.
             if (!marked().group().started() && !condition.whole() && disk.hasLeft()) {
                 return new Wait(Reason.FORGOTTEN_MOVE);
             }

@@ -88,7 +88,9 @@ class ReplicaLifeTest {
                     Dropped life = new Dropped(pair.get(0), pair.get(1), group, is.get(0), is.get(1));
                     explore(life, Progress.NONE, (end, progress) -> {
                         List<Disposal> disposals = ((Finish) end).disposals();
-                        check(Lists.transform(disposals, Disposal::place).equals(List.of(Place.ASIDE, Place.FILES)), life);
+                        check(
+                                Lists.transform(disposals, Disposal::place).equals(List.of(Place.ASIDE, Place.FILES)),
+                                life);
                         for (Disposal disposal : disposals) {
                             if (disposal instanceof Delete delete) {
                                 check(holds(delete, life, progress), List.of(delete, life, progress));
@@ -111,7 +113,9 @@ class ReplicaLifeTest {
             case GIVEN_UP -> {
                 boolean wasReplaced = life.group() == Standing.GONE
                         && isKnownToTheMetadata
-                        && (life.wasAssigned() || left.isStamped() || !life.files().hadLeader());
+                        && (life.wasAssigned()
+                                || left.isStamped()
+                                || !life.files().hadLeader());
                 boolean mayBeTakenBack = life.group() == Standing.GONE && left.whole() && left.hadLeader();
                 yield (left.isDeleted() || wasReplaced) && delete.lingers() == mayBeTakenBack;
             }
@@ -129,7 +133,8 @@ class ReplicaLifeTest {
                         || progress.affirms(Question.A_PEER_CONTAINS_THE_ASIDE);
                 assertThat(((Finish) end).disposals())
                         .singleElement()
-                        .matches(disposal -> disposal.place() == Place.ASIDE && (disposal instanceof Delete) == isProved);
+                        .matches(disposal ->
+                                disposal.place() == Place.ASIDE && (disposal instanceof Delete) == isProved);
             });
         }
     }
@@ -137,16 +142,17 @@ class ReplicaLifeTest {
     @Test
     void aWantedReplicaIsNeverDeletedAndOpensOnlyOnFilesThatMayServe() {
         Set<Step> taken = new HashSet<>();
-        everyClosedReplica().forEach(life -> explore(life, Progress.NONE, (end, progress) -> {
-            check(!(end instanceof Finish), life);
-            taken.addAll(progress.done());
-            if (end instanceof Open(List<Step> steps)) {
-                taken.addAll(steps);
-                checkOpening(life, steps, progress);
-            } else if (end instanceof ReplicaDecision.First(Step salvage)) {
-                taken.add(salvage);
-            }
-        }));
+        everyClosedReplica()
+                .forEach(life -> explore(life, Progress.NONE, (end, progress) -> {
+                    check(!(end instanceof Finish), life);
+                    taken.addAll(progress.done());
+                    if (end instanceof Open(List<Step> steps)) {
+                        taken.addAll(steps);
+                        checkOpening(life, steps, progress);
+                    } else if (end instanceof ReplicaDecision.First(Step salvage)) {
+                        taken.add(salvage);
+                    }
+                }));
         assertThat(Sets.complementOf(taken, Step.class)).containsExactly(Step.NOTE_LEAVING);
     }
 
@@ -162,7 +168,8 @@ class ReplicaLifeTest {
         boolean isStale = life.disk().exists() && (isGivenUp || wouldLeadAlone || marks.contains(Mark.AHEAD));
         boolean isKept = steps.contains(Step.KEEP_AS_FORGOTTEN) || steps.contains(Step.KEEP_AS_OUTGROWN);
 
-        // Stale files are moved out of the way. If they were whole, they go where nothing deletes them, unless a peer has all.
+        // Stale files are moved out of the way. If they were whole, they go where nothing deletes them, unless a peer
+        // has all.
         check(!isStale || isKept || steps.contains(Step.SET_ASIDE), story);
         check(
                 !(isStale && marks.contains(Mark.WHOLE)) || isKept || progress.affirms(containmentOf(Place.FILES)),
@@ -184,7 +191,11 @@ class ReplicaLifeTest {
                     if (end instanceof Open(List<Step> steps) && !steps.isEmpty()) {
                         ReplicaLife.Marked marked = life.disk().marked();
                         cases.putIfAbsent(
-                                List.of(steps, marked.group().started(), marked.predatesRescue(), marked.marks().contains(Mark.WHOLE)),
+                                List.of(
+                                        steps,
+                                        marked.group().started(),
+                                        marked.predatesRescue(),
+                                        marked.marks().contains(Mark.WHOLE)),
                                 () -> crashWhileOpening(life, steps));
                     }
                 }));
@@ -303,7 +314,8 @@ class ReplicaLifeTest {
         List<ReplicaDecision> ends = new ArrayList<>();
         explore(life, Progress.NONE, (end, progress) -> {
             if (progress.answers().keySet().stream()
-                    .allMatch(asked -> progress.affirms(asked) == List.of(affirmed).contains(asked))) {
+                    .allMatch(asked ->
+                            progress.affirms(asked) == List.of(affirmed).contains(asked))) {
                 ends.add(end);
             }
         });
@@ -313,14 +325,16 @@ class ReplicaLifeTest {
     private static Stream<Closed> everyClosedReplica() {
         return GROUPS.stream()
                 .flatMap(group -> MARKS.stream().map(marks -> new ReplicaLife.Marked(SELF, group, marks)))
-                .flatMap(marked -> IntStream.range(0, 32 * Origin.values().length)
-                        .mapToObj(bits -> new Closed(
-                                new ReplicaLife.Disk((bits & 1) > 0, marked, (bits & 2) > 0, (bits & 4) > 0),
-                                ReplicaCondition.found((bits & 8) > 0).withDamage((bits & 16) > 0),
-                                EPOCH,
-                                Origin.values()[bits / 32])))
+                .flatMap(marked -> Stream.of(Origin.values())
+                        .flatMap(origin -> IntStream.range(0, 32)
+                                .mapToObj(bits -> new Closed(
+                                        new ReplicaLife.Disk((bits & 1) > 0, marked, (bits & 2) > 0, (bits & 4) > 0),
+                                        ReplicaCondition.found((bits & 8) > 0).withDamage((bits & 16) > 0),
+                                        EPOCH,
+                                        origin))))
                 .filter(life -> life.disk().exists()
-                        || (life.disk().marked().marks().isEmpty() && !life.disk().isStamped()));
+                        || (life.disk().marked().marks().isEmpty()
+                                && !life.disk().isStamped()));
     }
 
     /** Follows both answers to every question. A salvage ends the story, since it leaves another disk, which is among the combinations too. */
