@@ -14,7 +14,15 @@ POM = {"": "http://maven.apache.org/POM/4.0.0"}
 SUREFIRE_TAKES = re.compile(r"Test.*|.*(Test|Tests|TestCase)")
 
 # Classes that take too long for one job, and into how many each is dealt. Their tests must not depend on one another.
-PARTS = {"FaultCheckTest": 4, "CatchingPlantedBugsTest": 6, "NoCollapseTest": 3, "RandomPlansTest": 2, "BenchTest": 2}
+PARTS = {
+    "BenchTest": 2,
+    "CatchingPlantedBugsTest": 6,
+    "CutSimulationTest": 4,
+    "FaultCheckTest": 4,
+    "NoCollapseTest": 2,
+    "RandomPlansTest": 2,
+    "RecoverySimulationTest": 3,
+}
 FAULT_CHECKS = {"FaultCheckTest", "CatchingPlantedBugsTest"}
 SCRIPTS_THAT_CHECK_FAULTS = {"rolling_upgrade.py"}
 
