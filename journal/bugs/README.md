@@ -389,3 +389,4 @@ Every wait has an end, and a query keeps its cut while it waits.
 - [A prepared statement's literals moved with the session's zone](316-prepared-literals-move.md)
 - [A late field turned values into NULL (N3)](../late-fields.md#values-that-do-not-fit-n3)
 - [Changes and waits were acknowledged and not made](317-acknowledged-and-not-made.md)
+- [A mark that could not be looked up passed for a blank's (296)](../replica-life.md)
