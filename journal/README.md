@@ -1,7 +1,7 @@
 # The journal
 
 One entry for each key decision: the problem, the options with their numbers, the choice, and the wrong guesses. An entry tells what was true when it was
-written, and [docs/](../docs/architecture.md) tells what is true now. Older entries use older names, which [this table](modules-and-names.md#names) translates.
+written, and [docs/](../docs/README.md) tells what is true now. Older entries use older names, which [this table](modules-and-names.md#names) translates.
 Where a later entry reversed part of an earlier one, the list says so.
 
 ## Start here
@@ -201,6 +201,7 @@ Every entry is listed below by subject, with the earlier or more basic ones firs
 - [Attacking the protocols by reading them](protocol-review.md)
 - [Fuzzing what reads the network](fuzzing.md)
 - [How long the tests take](test-time.md)
+- [A manual that a newcomer reads](manual.md)
 - [Modules, names, and the end of Calcite](modules-and-names.md)
 - [Merging the shelved engine](merging-the-engine.md)
 - [Every reproduction, on the finished engine](every-reproduction.md)

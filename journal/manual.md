@@ -1,0 +1,41 @@
+# A manual that a newcomer reads
+
+## The problem
+
+At 09c368c4 the manual was exact, and of little use to someone who had not chosen Cutline yet. About half of the README was rare bugs with the names of their tests, and it never said why to choose the product.
+There was no tutorial. The field's word for what the engine does, *semi-join*, stood on no page, while a dozen private words stood on many. The demo's best supplier had a name like "ianfl asfrtkpq".
+
+## Links
+
+Nothing checked them. Today's first move of a module left 17 dead in the tree, and the archive shipped pages that linked to sources and a changelog that it did not hold.
+
+| for the archive's links to sources | |
+| --- | --- |
+| ship the sources too | It doubles as a source release, and `bin/cutline` takes a `pom.xml` beside it as an order to build |
+| point them at a public copy | The project knows of no address of its own |
+| **turn them into their text** | Chosen. A class's name is enough to find it, and it takes only `sed`, so building needs no Python |
+
+`bin/check_links.py` checks files and anchors. `bin/lint` runs it on the tree, and on the output of `bin/copy_pages.sh`, which is the very step that `bin/cutline archive` takes. So the check needs no build, and takes about 2 s.
+It was seen to fail on those 17. It follows no link to another host, and knows only inline links, which are all that the pages use.
+
+## The demo's names
+
+Better names in the generator would have changed every benchmark's bytes and the words that `search` looks for. So `Dataset.withCompanyNames` replaces one field for the demo alone. It still draws the old name, which keeps the fields after it the same.
+The names are put together from syllables. Countries, regions and tiers are still codes such as `C07` and `r3`.
+
+## The tutorial
+
+Every command of [docs/start.md](../docs/start.md) was cut out of the page and run in a fresh clone of c2a55d31, and its steps in a browser were driven in Chromium. **CI does not run it.**
+
+- **conda-forge's Superset 4.1.2 does not start as it is resolved.** With Flask-Limiter 3.13 it fails on an import. With WTForms 3 its login page gets 500, since WTForms-JSON 0.3.3 patches an older signature. Our first guess, `flask-limiter<4`, was not low enough.
+  The limits on marshmallow and setuptools are precautions, and were not tried without.
+- The dashboard is imported from `deploy/superset`, since five charts by hand are dozens of clicks.
+- It has no chart over time. The demo's new orders all fall on one day while its old ones are deleted, so such a chart becomes one spike.
+- After `kill -9` of a node, the 15 requests of the next three refreshes all got 200, and the totals went on moving. Their rows were not checked.
+- SQL Lab marks every query as wrong, since its own check calls `ecpg`, which is not installed. The query runs.
+- `pg_terminate_backend` and `CREATE TABLE` were sent through psql, and refused. Those are what Stop and uploads need.
+
+## Time to the first answer
+
+`bin/cutline demo` in that clone, with no `build/` and with Maven's libraries already downloaded, until it had printed its join: **58, 55 and 59 s.**
+It had three cores of an Intel Xeon at 2.1 GHz, a virtual machine whose other 29 were busy. The tutorial's step 3 took 64 s beside the demo, with Superset's packages already downloaded.
