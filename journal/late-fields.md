@@ -65,3 +65,4 @@ Below wire level 9 nothing is checked, since the option cannot be added and old 
 **What it costs.** The first query of a late field on a replica parses its sources once more. That was not measured. Other queries pay a look-up for each shard and field, once for each set of shared readers.
 
 **What was run.** `MisfitPropertyTest` compares readers of all ages with a model, through updates, merges and restarts. `MisfitsTest` tries joins, searches, deletions, nested tables and a named cut.
+`repro/fixed/late_field_hides_a_value.py` adds a join index, restarts and a snapshot, and with `earlier` a folder of 09c368c4. With the check turned off, four of the five cases of `MisfitsTest` failed; the fifth reads with the setting.
