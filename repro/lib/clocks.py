@@ -19,11 +19,12 @@ __attribute__((constructor)) static void map_dial(void) {
 static long nanos(const struct timespec *t) { return t->tv_sec * 1000000000L + t->tv_nsec; }
 static struct timespec spec(long n) { return (struct timespec) {n / 1000000000L, n % 1000000000L}; }
 static long true_time(clockid_t id) { struct timespec t; REAL("clock_gettime")(id, &t); return nanos(&t); }
+/* The boot clock is the monotonic one, since the jitter between two readings would make a standing clock go back. */
 static long own_time(clockid_t id, double *rate) {
   for (;;) {
     long changes = dial->changes; struct setting s = dial->of[changes & 1]; struct timespec t;
     long monotonic = true_time(CLOCK_MONOTONIC), since = monotonic - s.turn, base = monotonic;
-    if (id != CLOCK_MONOTONIC) { shifted_gettime(id, &t); base = nanos(&t); }
+    if (id == CLOCK_REALTIME) { shifted_gettime(id, &t); base = nanos(&t); }
     *rate = since < 0 ? s.rate_before : s.rate;
     if (changes == dial->changes) return base + s.ahead + (long) (since * *rate) - since - (id == CLOCK_REALTIME) * s.wall_behind;
   }

@@ -11,7 +11,7 @@ OWN_KNOB = r"""
 #include <stdio.h>
 #include <string.h>
 static const char *own_knob(void) {
-    static char line[16384], path[4096];
+    static char line[65536], path[4096];
     FILE *f = fopen("/proc/self/cmdline", "r");
     char *name = memmem(line, fread(line, 1, sizeof line, f), "--name=n", 8);
     fclose(f);

@@ -250,6 +250,8 @@ class Clients:
     def doomed_rows(self, c, index, fresh="refresh"):
         t0 = now(); status, r = c.call("POST", "/_sql", {"query": f"SELECT tok FROM {index}", "freshness": fresh})
         if status == 200: self.note("doomed-rows", index=index, node=c.n, t0=t0, t1=now(), latest=fresh == "latest", toks=[row[0] for row in r["rows"]])
+    def refuses_misfits(self, n):
+        status, health = self.lab.call(n, "GET", "/_cluster/health", timeout=5); return status == 200 and health["wire_level"] >= 9
     def schema_round(self, nodes, lot, stay):
         """Deletes the index, makes it again and adds a field. After an unknown outcome it goes on under a new name."""
         lab, index, node = self.lab, self.doomed, lambda: lot.choice(nodes)
@@ -262,13 +264,15 @@ class Clients:
         if status not in (200, 404) or step("create", "PUT", f"/{index}", {"settings": {"number_of_shards": 5}, "mappings": {"properties": {"tok": {"type": "long"}}}}) != 200:
             self.doomed = f"d{self.token()}"; self.note("abandoned", index=index); return
         n, t0 = node(), now(); status, reply = lab.call(n, "PUT", f"/{index}/_doc/first", {"tok": 0, "late": "unfit"})
+        first, has_misfit = reply, status == 201 and self.refuses_misfits(n)
         if 200 <= status < 500 and status != 429: self.fact("M1", status == 201, f"a write to n{n} just after {index} was created: {status} {reason(reply)}", t0)
         self.pause(stay / 2)
         if step("map", "PUT", f"/{index}/_mapping", {"properties": {"late": {"type": "long"}}}) == 200:
             n, t0 = node(), now(); status, reply = lab.call(n, "PUT", f"/{index}/_doc/wrong", {"tok": 0, "late": "unfit"})
             if 200 <= status < 500 and status != 429: self.fact("M1", status == 400, f"a wrong type sent to n{n} just after the field was mapped in {index}: {status}", t0)
             query = f"SELECT count(*) FILTER (WHERE tok > 0 AND late IS DISTINCT FROM 7), count(late) FILTER (WHERE tok = 0) FROM {index}"
-            n, t0 = node(), now(); status, r = lab.sql(n, query)
+            n, t0 = node(), now(); status, r = lab.sql(n, query, freshness="latest" if has_misfit and lot.random() < .5 else "refresh", explain_cut=True)
+            if has_misfit and status == 200: self.fact("M2", r["cut"]["seq_no"][index][first["_shard"]] < first["_seq_no"], f"n{n} read a value that does not fit as NULL: {r}", t0)
             if status == 400 and "document [first]" in str(r): status, r = lab.sql(n, query, settings={"cutline.ignore_malformed": True})
             if status == 200: self.fact("M2", r["rows"] == [[0, 0]], f"n{n}: wrong values in a field mapped late: {r['rows']}", t0)
             elif 400 <= status < 500 and status != 429: self.fact("M1", False, f"n{n} just after the field was mapped in {index}: {status} {reason(r)}", t0)

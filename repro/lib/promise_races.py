@@ -17,7 +17,8 @@ class Races:
         self.replaced: dict[str, dict[str, Any]] = {}
 
     def prepare(self) -> None:
-        status, reply = self.lab.create("races", 3, {"tok": "long"})
+        mappings = {"dynamic": True, "properties": {"tok": {"type": "long"}}}
+        status, reply = self.lab.call(0, "PUT", "/races", {"settings": {"number_of_shards": 3}, "mappings": mappings})
         assert status == 200, reply
 
     def everywhere(self) -> list[Callable[[int, random.Random], None]]:
@@ -47,10 +48,10 @@ class Races:
             spawn(self.give_up, node, lot.choice(self.lab.nodes), lot.choice([0.001, 0.004, 0.05, 0.5, 2, 40]))
 
     def give_up(self, node: int, other: int, patience: float) -> None:
-        """After an error or a hang-up, writes the document again until that is acknowledged."""
+        """After an error or a hang-up, writes the document again until that is acknowledged. Some first writes bring a new field."""
         id, connection, t0 = f"q{self.clients.token()}", Http(self.lab, node), now()
         connection.call("GET", "/", timeout=0.3)
-        status, _ = connection.call("PUT", f"/races/_doc/{id}", {"tok": 0}, patience)
+        status, _ = connection.call("PUT", f"/races/_doc/{id}", {"tok": 0, f"f{int(now()) % 900}": 0}, patience)
         connection.close()
         if status != 0 and status < 500:
             return
