@@ -36,7 +36,7 @@ with Cluster(6 + learner, "300m", "-Dcutline.cores=1 -Dcutline.keep_recent_queri
     writer = spawn(write, old[0], ["new"], 1000); wrong, began = None, time.time()
     told = []     # asked from the start, since health names no index once the node's lease has lapsed
     def watch():
-        while time.time() < began + 9: told.extend(problems())
+        while time.time() < began + 9: told.extend(problems()); time.sleep(.2)
     watcher = spawn(watch)
     while not wrong and time.time() < began + 9:
         r = c.sql(asker, f"SELECT sum(v) FROM {t}", timeout=9, cache=False, max_staleness="5min")
@@ -45,6 +45,6 @@ with Cluster(6 + learner, "300m", "-Dcutline.cores=1 -Dcutline.keep_recent_queri
     say("before the loss:", brief(right), "; after it:", brief(r))
     if not wrong and not writer.is_alive(): print("BUG: the group took a write before it was checked against the cuts"); sys.exit(1)
     watcher.join()
-    if not wrong and not any("has yet to show" in p for p in told): print("could not stage: the group has no leader:", told); sys.exit(2)
+    if not wrong and not any("has yet to show" in p or "has lost writes" in p for p in told): print("could not stage: the group has no leader:", told); sys.exit(2)
 if wrong: print(f"BUG: the sum at the last cut is {right[1]['rows']}, and the answer is {wrong[1]['rows']}"); sys.exit(1)
 print("ok")
