@@ -39,3 +39,15 @@ Every command of [docs/start.md](../docs/start.md) was cut out of the page and r
 
 `bin/cutline demo` in that clone, with no `build/` and with Maven's libraries already downloaded, until it had printed its join: **58, 55 and 59 s.**
 It had three cores of an Intel Xeon at 2.1 GHz, a virtual machine whose other 29 were busy. The tutorial's step 3 took 64 s beside the demo, with Superset's packages already downloaded.
+
+## Figures that only the manual held
+
+Four stood in `docs/performance.md`, and in no entry or file of results. Each is listed with the commit that wrote it there.
+
+| figure | commit | measured again |
+| --- | --- | --- |
+| 45.9 bytes an order | 8fff3b9a | At 07296396, by the page's command: 45.9 at its first report, and 46.5 after an hour's share of writes |
+| 38.9 bytes a supplier, and 69.7 an irregular order | 8fff3b9a | No. [The earlier run](lean-segments.md#its-bytes-and-time) had 36.9 and 71.0 |
+| 7.1 to 7.4 s for the first join at a named cut | 17b0f921 | No |
+
+The 2.3 cores for 20,000 writes a second did not say that no join ran, so that the nodes had no join index to keep current. The page now does.
