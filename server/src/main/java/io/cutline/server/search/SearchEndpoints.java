@@ -314,6 +314,12 @@ public final class SearchEndpoints {
 
     /** Or one of them could bring a document that matches, after the deletion has missed it. */
     private void settleFailedWrites(Reading reading, Targets targets) {
+        for (IndexInfo index : targets.indices()) {
+            // Its groups have no leaders to ask yet.
+            if (index.restoring().isPresent()) {
+                throw index.notOpen();
+            }
+        }
         CompletableFuture<?> all = CompletableFuture.allOf(
                 targets.indices().stream().map(documents::settleFailedWrites).toArray(CompletableFuture<?>[]::new));
         reading.await(all, Duration.ofMillis(50));
