@@ -3,6 +3,81 @@
 The ids are those of [the list](../repro/promises.md). It had 69 promises at f5f98ea, and a second reading of the same documents added Q14 to Q16, M6, O19 to O21 and S8.
 The known issues that are named here are those of ba9da66c. The scripts are in `repro/`.
 
+## The checks after 09c368c4
+
+A model that had written none of the product read each fix as it landed, guessed how it could fail, and staged the guess on real processes. All ran on six cores, often two at a time.
+**No record showed a lost write, a wrong row or a torn cut. Of eight finds, six came from reading a diff, one from a record, and one from a control.**
+
+### What was found
+
+| bug | commit | the guess | what happened | script |
+| --- | --- | --- | --- | --- |
+| 366 | 61e17406 | the check of `REVOKE` skips names that end in `*` | A `REVOKE` on a pattern leaves the views, aliases and nested tables that it covers readable. A `GRANT` gives nothing | `revoked_pattern_still_reads_a_view` |
+| 367 | 9809ecf7 | a witness forgets what the metadata has stored, and the same old disks hold the metadata | Green, with 13 acknowledged writes gone. Fixed in 63e8f060 | `witness_forgets_what_old_disks_lose voters` |
+| 368 | 9809ecf7 | testimony is only in memory | Green with 20 writes gone, after a clean stop of the sender. Fixed in 63e8f060 | the same, `stopped` |
+| 369 | 44247e59 | a deleted snapshot is kept only if its end is listed | One hidden name freed its files within its day. Its author reports it fixed in 29acf642, which was not staged again | none kept |
+| 370 | 34a97f38 | `adopt` counts a replica that was never cleared as a voter | It had no doubts and lacked 7 writes, whose node was only down | `adopt_vouches_for_stale_replicas` |
+| 371 | 31b6bdfb | none: seed 70021 | One node whose clocks stand still while it runs understates `age_ms`, by up to 4.4 s. 09c368c4 was not tried with the mended clocks | `standing_clock_hides_a_cuts_age` |
+| 372 | 397da9d8 | 10 s of silence are taken for a full stop | A node that starts cut off from a cluster of fd08bf64 raises itself to level 8, and cannot go back. If another node runs 09c368c4, that follows it, and no write succeeds | none kept: it needs both earlier builds |
+| 373 | 07296396 | none: the control of an attempt on N6 failed | N12's refusal of a zero byte also refuses SCRAM's list of mechanisms, so a secured SQL port takes no login. The attempt on N12 had used an open cluster | `secured_sql_port_refuses_every_login` |
+
+367 took three stagings. With a cut that held the writes, the cuts' ledger noticed the loss. With five nodes, all five voted on the metadata, so two old disks did not take it back.
+
+### What held
+
+| fix | attempt |
+| --- | --- |
+| gates; tickets, 252, 122 | The records below. 09c368c4 let 10 of 515 abandoned writes win under the same clients, and later builds none |
+| witnesses, 128 | The sole voter of two nodes rolled back. A paused witness turns the index red when it wakes, **but `GET` and `_count` answer without the lost writes until then** |
+| `adopt` | Four rounds of a deletion under versioned writes and an adoption under the old name, with a node down or killed. Only the first round's check was sharp: in the others nearly every id had a write of unknown outcome |
+| N1, N14, N8 | About 20 grants and revocations; 30 statements and settings over HTTP |
+| N2 | Each of 32 files and folders, and pairs of them, hidden during a cleanup. No listed snapshot was harmed |
+| N3 | 18 kinds of misfit, each fresh, updated, restarted, restored from a snapshot and a backup, and adopted; a join index that was built beforehand |
+| N4 | 24 searches of an imported index with 16 kinds of field. The mark outlasts a new `_meta`, a snapshot, a backup and `adopt` |
+| N5 | 98 files removed, flipped or cut short. Exit code 0 came only with the exact documents. The log had every write, which makes this mild |
+| N7 | A node delayed, cut off from the assembler, or paused, nine times. Plain success always meant that it showed the write |
+| N10, N11, N13, 130 | Bulks of 400,000 actions on few ids while nodes died or paused; 18 spellings of dates; 12 mixtures of kinds; edited copies. `/Date(1706263200000)/`, `2024-W04-5` and the strings `"1.5"`, `"2"`, `"n/a"` load as text, unasked |
+| N12; a prepared statement's zone | Ten ways to send a zero byte, and a backup of such ids; ten forms of literal |
+| 275; K23 | 35 ids of a cut-off assembler's cuts; 17 endpoints of a node without its lease |
+| `hidden`; N6 | Four patterns by five kinds of request; three users who may not read everything |
+| 232, `age_ms` | Only by the judges of the records |
+| 400 | Three reloads by alias under joins |
+
+No attempt was made on 184, 246, 257, 271, the console (N9, N15, N16), folders of formats 4 to 7, or relays on real processes.
+
+### The records
+
+All have three nodes but 70030, which has four. `--own-clocks` and `--beside races` are new.
+
+| seed | commit | faults | writes; answers | result |
+| --- | --- | --- | --- | --- |
+| 70001 | 09c368c4, modules moved | a kill, wall clocks | 11,223; 1,738 | held |
+| 70002, `wide_check.py` | the same | rolling restarts and wipes | 65,487; 1,295 | held |
+| 70003 | 09c368c4 | clocks that stop, jump and race | 24,107; 3,549 | **W28**, as expected. A jump of one node's clock made others report ages of 27 s. Promise 6 names no jumps, so that fault no longer counts for it |
+| 70010 | 351b2fc2 | the same; slow, cut off and stuttering nodes | 45,741; 7,524 | held |
+| 70011 | 34a97f38 | both overrides, one and two replicas in a storm, all power lost with an old or lagging disk | 23,655; 3,337 | held, and no index turned red without cause |
+| 70020 | 397da9d8 | 13 faults of clocks | 103,466; 10,419 | **Q1 and Q2**, only beside a clock that stood still. The tool was at fault for Q2: see below |
+| 70021 | 31b6bdfb | standing clocks, and seven faults of links and pauses | 117,977; 12,247 | **Q1**: bug 371 |
+| 70030, `rolling_upgrade.py` | 09c368c4 to 397da9d8 | 11 steps | 22,921; 3,229 | held |
+| 70040 | 07296396 | a kill, a partition, stopping and wild clocks, an old disk, all power lost with a disk | 45,037; 6,775 | held. It dealt no standing clock |
+| 70041, `wide_check.py` | 07296396 | one blow, a struck recovery, a storm | 46,011; 1,337 | held |
+| 70042, `bin/cutline check` | 07296396 | a kill, stutters | not judged | **void**: a time limit of 150 s ended it before its verdict |
+
+### Two faults of the tools
+
+- `lib/clocks.py` first made the boot clock from two readings, so a standing clock went back by their jitter. That fooled `latest`, in 09c368c4 too. No kernel does so, and with one reading `latest` held.
+- `lib/links.py` read only 8 KB of a node's command line. In a checkout with a long path it found no name, relayed nothing, and so **staged no fault, in silence.** It showed when a deletion beside a cut-off node took 1 s and not 10.
+
+### The proofs that no fix exists
+
+| claim | verdict |
+| --- | --- |
+| A request that a proxy holds back; an override beside a majority; two lost disks; every witness gone back; a salvage without its note | They hold |
+| A node that reaches nobody serves on its lease | It holds only because promise 8 has it serve for 60 s |
+| A loss is silent if its only witness dies at once | A price, and no proof: the witness could sync before the acknowledgement |
+| A failed write cannot be ordered against other documents without clocks | A price: the leader could keep its place, ask the sender, and give up by its own timer. That is a round trip for each write |
+| `age_ms` cannot be right if every clock stops | Only for a query that waits for no new cut |
+
 ## The checks after fd08bf64
 
 Models that had written none of the code made these records. The first six are of 80bd00fc, on up to eight cores of their own. The last is of 2c632a56, on six cores that it shared with the test suite.
