@@ -1,4 +1,4 @@
-"""Replaces an earlier build by PRODUCT node by node, with the clients and the judge of promise_check.py.
+"""Replaces the last release by PRODUCT node by node, with the clients and the judge of promise_check.py.
 
 On the way nodes lose power, are killed and go back to the earlier build. The level must not rise while a node is
 older or away. Once it has, the earlier build must be refused, on a node's folder and on an empty one. It needs root.
@@ -16,24 +16,14 @@ import time
 from pathlib import Path
 from typing import Any
 
+from lib.history import built
 from lib.promise_clients import Clients
 from lib.promise_faults import Faults, single
 from lib.promise_judge import Judge, acked
 from lib.promise_lab import PRODUCT, Lab, enter, now, say
 
-FIRST_OF_OLDEST_LEVEL = "10d010e9"
 PROMISE = "upgrade"
 AS_IF_LARGE = "-Dcutline.key_numbers=on -Dcutline.projections=on"
-
-
-def built_from_history(commit: str) -> str:
-    home = Path(f"{PRODUCT}/build/commit-{commit}")
-    if not home.exists():
-        sources = subprocess.run(["git", "-C", str(PRODUCT), "archive", commit], capture_output=True, check=True)
-        home.mkdir()
-        subprocess.run(["tar", "x", "-C", home], input=sources.stdout, check=True)
-    subprocess.run([home / "bin/cutline", "--version"], check=True)
-    return str(home)
 
 
 def contents(folder: str) -> dict[Path, bytes]:
@@ -143,14 +133,13 @@ class Steps(Faults):
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--earlier", help=f"a built checkout of a lower wire level. Default: {FIRST_OF_OLDEST_LEVEL}")
     parser.add_argument("--nodes", type=int, default=4, help="above 3, joins must cross between the builds")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--load", type=float, default=0.1)
     parser.add_argument("--beside", default="schema", help="as for promise_check.py; `features` wants six cores")
     parser.add_argument("--opts", default=f"-Dcutline.cores=2 -XX:TieredStopAtLevel=1 {AS_IF_LARGE}")
     args = parser.parse_args()
-    Steps.earlier = args.earlier or built_from_history(FIRST_OF_OLDEST_LEVEL)
+    Steps.earlier = built()
     enter()
     gc.disable()
     lab = Lab(args.nodes, "768m", args.opts, name=f"upgrade-{args.seed}")

@@ -2,19 +2,19 @@
 runs fd08bf64 has format 4, but a mapping without `empty_takes_null_value`. After the restore, each `""` that was NULL is
 the field's `null_value`.
 
-EARLIER is a built checkout of fd08bf64, which is otherwise built from history. With `control` that makes the backup.
+With `control` that makes the backup.
 """
 
-import os
 import subprocess
 import sys
 from typing import Any
 
 import lib
 from lib import PRODUCT, Cluster, say
+from lib.history import built
 from lib.verdict import end, must
 
-EARLIER = os.environ.get("EARLIER") or __import__("rolling_upgrade").built_from_history("fd08bf64")
+EARLIER = built("fd08bf64")
 MAPPING = {"properties": {"n": {"type": "long", "null_value": -1}}}
 
 

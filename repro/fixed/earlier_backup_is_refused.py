@@ -1,16 +1,16 @@
 """This build restores the earlier one's backups (U4), and a backup keeps mappings (O11, O51). fd08bf64 takes `split_queries_on_whitespace` in a dynamic template, and
 keeps that template's text in the mapping. This build refuses the option. So it restores neither the earlier build's backup of that index, nor its own from after
-the upgrade. EARLIER is a built checkout of fd08bf64, which is otherwise built from history. With `control` the option is false."""
+the upgrade. With `control` the option is false."""
 
-import os
 import subprocess
 import sys
 
 import lib
 from lib import PRODUCT, Cluster, say
+from lib.history import built
 from lib.verdict import end, must
 
-EARLIER = os.environ.get("EARLIER") or __import__("rolling_upgrade").built_from_history("fd08bf64")
+EARLIER = built("fd08bf64")
 KEYWORD = {"type": "keyword", "split_queries_on_whitespace": "control" not in sys.argv}
 MAPPING = {"dynamic": True, "dynamic_templates": [{"strings": {"match_mapping_type": "string", "mapping": KEYWORD}}]}
 

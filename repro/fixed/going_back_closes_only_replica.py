@@ -1,7 +1,7 @@
 """Until `finish-upgrade` a node can go back to the earlier build (U2), and an only replica opens on the disk of its last clean stop (O23).
 This build's note of a clean stop counts the checkpoint, and the earlier build compares it with the log alone. So an only replica whose log has no write, as
 after a restore, stays closed on a node that has gone back. Health says that its disk lacks writes, and advises accept-data-loss.
-EARLIER is a built checkout of fd08bf64, which is otherwise built from history. With `control` the node restarts twice on the earlier build."""
+That was fd08bf64, and the script takes the last release. With `control` the node restarts twice on the earlier build."""
 
 import os
 import sys
@@ -9,9 +9,10 @@ import time
 
 import lib
 from lib import PRODUCT, SCRATCH, Cluster, brief, say
+from lib.history import built
 from lib.verdict import end, must
 
-EARLIER = os.environ.get("EARLIER") or __import__("rolling_upgrade").built_from_history("fd08bf64")
+EARLIER = built()
 
 
 def restart(n: int, build: str) -> None:

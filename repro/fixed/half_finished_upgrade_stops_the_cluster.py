@@ -3,20 +3,20 @@
 n2 dies inside `finish-upgrade`, after the others have stamped their folders. It goes back to the earlier build, and health is green at level 7. The
 next restart of n0 puts level 8 in force, which shuts n2 out just as n0 needs it. No group has a leader until n2 is upgraded, and health does not say so.
 
-EARLIER is a built checkout of fd08bf64, which is otherwise built from history. With `control` nobody runs `finish-upgrade`.
+That was fd08bf64, and the script takes the last release. With `control` nobody runs `finish-upgrade`.
 """
 
-import os
 import sys
 import time
 from pathlib import Path
 
 import lib
 from lib import PRODUCT, Cluster, brief, say, spawn
+from lib.history import built
 from lib.links import Links
 from lib.verdict import end
 
-EARLIER = os.environ.get("EARLIER") or __import__("rolling_upgrade").built_from_history("fd08bf64")
+EARLIER = built()
 
 
 def restart(n: int, signal: str, build: str) -> None:

@@ -1,18 +1,18 @@
 """W14, W16, O11, U4, U5: dates that fd08bf64 acknowledged and read rightly become NULL after the upgrade, in silence.
 
 An update of another field does it, and so does the restore of a backup, which says "equal to the backup". The changelog does not mention it.
-EARLIER is a built checkout of fd08bf64, which is otherwise built from history. With the argument `control` the dates have names that this build takes.
+With the argument `control` the dates have names that this build takes.
 """
 
-import os
 import subprocess
 import sys
 
 import lib
 from lib import PRODUCT, Cluster, say
+from lib.history import built
 from lib.verdict import end, must
 
-EARLIER = os.environ.get("EARLIER") or __import__("rolling_upgrade").built_from_history("fd08bf64")
+EARLIER = built("fd08bf64")
 FIELDS = {"at": {"type": "date", "format": "yyyy-MM-dd HH:mm z||yyyy-MM-dd HH:mm zzzz"}, "paid": {"type": "boolean"}}
 NAMES = ["EST", "UTC"] if "control" in sys.argv else ["CST", "CAT", "ET", "Pacific Time", "Central European Time"]
 

@@ -2,20 +2,20 @@
 dates. Dates that were written before `finish-upgrade` are read by the new rules when they are restored, and move by up
 to twelve hours. `restore` says "equal to the backup".
 
-EARLIER is a built checkout of fd08bf64, which is otherwise built from history. With `control` nobody runs
+With `control` nobody runs
 `finish-upgrade`.
 """
 
-import os
 import subprocess
 import sys
 from typing import Any
 
 import lib
 from lib import PRODUCT, Cluster, say
+from lib.history import built
 from lib.verdict import end, must
 
-EARLIER = os.environ.get("EARLIER") or __import__("rolling_upgrade").built_from_history("fd08bf64")
+EARLIER = built("fd08bf64")
 FORMATS = "yyyy-MM-dd HH:mm z||yyyy-MM-dd hh:mm:ss||yyyy-MM-dd HH:mm:ss||strict_date_optional_time"
 MAPPING = {"properties": {"at": {"type": "date", "format": FORMATS}}}
 DATES = ["2024-07-01 12:00 PST", "2024-07-01 12:00:00", "1935-06-01T12:00:00Europe/Amsterdam"]
