@@ -69,6 +69,9 @@ public interface Shard extends AutoCloseable {
     /** The first tombstones from a sequence number on, in that order. */
     List<DeletedId> tombstones(long fromSeqNo, int most) throws IOException;
 
+    /** The first sequence number whose dates go by the shipped zone rules, or Long.MAX_VALUE if there is none yet. */
+    long shippedZonesFrom();
+
     Opened openReader(long seqNo);
 
     sealed interface Opened {

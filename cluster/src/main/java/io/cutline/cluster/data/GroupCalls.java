@@ -225,8 +225,9 @@ public final class GroupCalls {
         @Tag(4)
         record TooWide(int bytes) implements Result {}
 
+        /** @param shippedZonesFrom empty from 09c368c4. It is a hint that no log holds, and backups need it at level 8 too */
         @Tag(5)
-        record Tombstones(List<DeletedId> deleted) implements Result {}
+        record Tombstones(List<DeletedId> deleted, @Added(tag = 0, skippable = true) Optional<Long> shippedZonesFrom) implements Result {}
 
         @Tag(90)
         record Pins(List<ShardPins.Report> shards) implements Result {}

@@ -245,7 +245,9 @@ final class GroupLeader {
 
     private Result tombstones(Operation.ListTombstones list) {
         try {
-            return new Result.Tombstones(machine.files().shard(list.shard()).tombstones(list.fromSeqNo(), list.most()));
+            Shard shard = machine.files().shard(list.shard());
+            return new Result.Tombstones(
+                    shard.tombstones(list.fromSeqNo(), list.most()), Optional.of(shard.shippedZonesFrom()));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

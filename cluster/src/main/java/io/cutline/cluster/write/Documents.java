@@ -349,11 +349,15 @@ public final class Documents {
         return CompletableFuture.runAsync(() -> makeRoom.accept(bytes), Thread::startVirtualThread);
     }
 
+    /** What a backup needs of a shard beside its documents. A leader of 09c368c4 gives no {@link io.cutline.shard.Shard#shippedZonesFrom}. */
+    public record TombstonePage(List<DeletedId> deleted, Optional<Long> shippedZonesFrom) {}
+
     /** The first deletes that a shard remembers, from a sequence number on. */
-    public CompletableFuture<List<DeletedId>> tombstones(IndexInfo index, int shard, long fromSeqNo, int most) {
+    public CompletableFuture<TombstonePage> tombstones(IndexInfo index, int shard, long fromSeqNo, int most) {
         return LeaderCall.start(
                         context, index, index.groupOf(shard), new Operation.ListTombstones(shard, fromSeqNo, most))
-                .thenApply(result -> ((Result.Tombstones) result).deleted());
+                .thenApply(Result.Tombstones.class::cast)
+                .thenApply(page -> new TombstonePage(page.deleted(), page.shippedZonesFrom()));
     }
 
     /** The number of documents, with every write acknowledged before the call. Each group is counted at its own moment. */

@@ -85,6 +85,11 @@ final class ListShard implements Shard {
     }
 
     @Override
+    public long shippedZonesFrom() {
+        return 0;
+    }
+
+    @Override
     public Lookup get(String id) {
         return ids.contains(id)
                 ? new Lookup.Found(new Version(ids.indexOf(id), 0, 1), new byte[0])

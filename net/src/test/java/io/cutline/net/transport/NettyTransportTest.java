@@ -4,6 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.netty.buffer.ByteBufUtil;
+import io.cutline.core.wire.Codec;
+import java.util.Arrays;
+import java.net.ServerSocket;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.NoReply;
@@ -203,6 +207,26 @@ class NettyTransportTest {
         assertThat(a.call("b", ECHO, "", PATIENT).join()).isEqualTo("a:");
         a.joinCluster(UUID.randomUUID());
         assertThatThrownBy(a.call("b", ECHO, "", PATIENT)::join).cause().hasMessageContaining("another cluster");
+    }
+
+    /** The frames are those that {@link HandshakeBytesTest} pins for every version. */
+    @Test
+    void refusesAnEarlierProtocolAndShowsItsRefusal() throws IOException {
+        try (Socket earlier = new Socket(InetAddress.getLoopbackAddress(), b.port())) {
+            earlier.getOutputStream()
+                    .write(ByteBufUtil.getBytes(new Frame.Hello(3, "c", Optional.empty(), Rpc.Lane.CONTROL).encode()));
+            byte[] reply = earlier.getInputStream().readAllBytes();
+            assertThat(Codec.of(Frame.class).decode(Arrays.copyOfRange(reply, Integer.BYTES, reply.length)))
+                    .isEqualTo(new Frame.Refused("it speaks version 7 of the protocol, not 3"));
+        }
+        try (ServerSocket earlier = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            CompletableFuture<String> call = a.callAddress("127.0.0.1:" + earlier.getLocalPort(), ECHO, "", PATIENT);
+            try (Socket accepted = earlier.accept()) {
+                String why = "it speaks version 3 of the protocol, not 7";
+                accepted.getOutputStream().write(ByteBufUtil.getBytes(new Frame.Refused(why).encode()));
+                assertThatThrownBy(call::join).cause().hasMessageContainingAll(why, NettyTransport.OTHER_VERSION);
+            }
+        }
     }
 
     @Test

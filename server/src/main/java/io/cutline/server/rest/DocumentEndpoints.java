@@ -153,14 +153,17 @@ public final class DocumentEndpoints {
             throw ErrorCode.BAD_REQUEST.error("[", index.name(), "] has no shard ", shard);
         }
         long from = Conditions.count("from_seq_no", request.param("from_seq_no").orElse("0"));
-        List<DeletedId> page = documents
+        Documents.TombstonePage page = documents
                 .tombstones(index, (int) shard, from, TOMBSTONES_IN_A_PAGE)
                 .join();
         return new Reply.Streamed(200, json -> {
             json.writeStartObject();
-            json.writeBooleanField("more", page.size() == TOMBSTONES_IN_A_PAGE);
+            json.writeBooleanField("more", page.deleted().size() == TOMBSTONES_IN_A_PAGE);
+            if (page.shippedZonesFrom().isPresent()) {
+                json.writeNumberField("shipped_zones_from", page.shippedZonesFrom().get());
+            }
             json.writeArrayFieldStart("tombstones");
-            for (DeletedId deleted : page) {
+            for (DeletedId deleted : page.deleted()) {
                 json.writeStartObject();
                 json.writeStringField("_id", deleted.id());
                 WriteJson.version(json, deleted.version());

@@ -152,6 +152,10 @@ public final class MappingHistory {
         }
     }
 
+    public long shippedZonesFrom() {
+        return shippedZonesFrom;
+    }
+
     public ZoneEdition zonesAt(long seqNo) {
         return seqNo < shippedZonesFrom ? ZoneEdition.JDK : ZoneEdition.SHIPPED;
     }

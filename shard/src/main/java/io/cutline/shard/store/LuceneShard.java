@@ -199,6 +199,11 @@ public final class LuceneShard implements Shard, LiveShard {
     }
 
     @Override
+    public long shippedZonesFrom() {
+        return state.shippedZonesFrom();
+    }
+
+    @Override
     public Opened openReader(long seqNo) {
         // The order matters. A view taken after the number holds it, and a floor read after the view covers its merges.
         long maxSeqNo = maxSeqNo();

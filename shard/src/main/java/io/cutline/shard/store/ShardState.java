@@ -98,6 +98,10 @@ final class ShardState {
         return lastWideBytes;
     }
 
+    long shippedZonesFrom() {
+        return history.shippedZonesFrom();
+    }
+
     synchronized List<WriteResult> apply(Shard.Stamp stamp, Mapping mapping, List<Write> writes, Turns.Turn turn)
             throws IOException {
         requireOpen();

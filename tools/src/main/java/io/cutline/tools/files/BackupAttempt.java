@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Copies indices at one cut, with the definitions that go with that cut. */
 final class BackupAttempt {
@@ -36,7 +38,7 @@ final class BackupAttempt {
     private final CutReader reader;
     private final BackupWriter writer;
     private final Map<String, JsonNode> uuids = new HashMap<>();
-    private final List<Tombstones> tombstones = new ArrayList<>();
+    private final Map<String, Tombstones> tombstones = new LinkedHashMap<>();
     private Optional<Definitions> definitions = Optional.empty();
 
     BackupAttempt(RestClient rest, Set<String> names, CutReader reader, BackupWriter writer) {
@@ -47,7 +49,7 @@ final class BackupAttempt {
     }
 
     Manifest copy() throws IOException, SQLException {
-        Map<String, List<String>> columns = new LinkedHashMap<>();
+        Map<String, CutReader.Columns> columns = new LinkedHashMap<>();
         for (String name : names) {
             columns.put(name, prepare(name));
         }
@@ -56,9 +58,9 @@ final class BackupAttempt {
         String taken = Instant.now().toString();
         reader.holdNextCut();
         // The first row shows that the cut has been taken.
-        Map<String, Fingerprint> contents = reader.read(columns, document -> {
+        Map<String, CutReader.Contents> contents = reader.read(columns, (document, place) -> {
             defineOnce(aliases);
-            writer.add(document);
+            writer.add(document, tombstones.get(document.index()).isEarlier(place));
         });
         Definitions defined = defineOnce(aliases);
         reader.releaseCut();
@@ -77,21 +79,48 @@ final class BackupAttempt {
     }
 
     /** Gives the columns that the index has so far. */
-    private List<String> prepare(String name) throws SQLException {
+    private CutReader.Columns prepare(String name) throws SQLException {
         RemoteIndex.Description index = describe(name);
         if (index.aliases().has(name)) {
             throw new IllegalStateException(name + " is an alias; name its indices, which keep their aliases");
         }
         reader.requireSameOverHttp(name);
-        tombstones.add(new Tombstones(
-                new RemoteIndex(rest, name),
-                index.settings().required("number_of_shards").asInt()));
-        return fieldsOf(name, "", index);
+        tombstones.put(
+                name,
+                new Tombstones(
+                        new RemoteIndex(rest, name),
+                        index.settings().required("number_of_shards").asInt()));
+        return new CutReader.Columns(fieldsOf(name, "", index), datesOf(name, index));
+    }
+
+    private DateColumns datesOf(String name, RemoteIndex.Description index) throws SQLException {
+        if (new RemoteIndex(rest, name).wireLevel() == 0) {
+            // A version that names no level may write dates in another form.
+            return DateColumns.NONE;
+        }
+        Map<String, List<String>> dates = new TreeMap<>();
+        for (String nested : Stream.concat(Stream.of(""), nestedFieldsOf(index).stream()).toList()) {
+            String prefix = nested.isEmpty() ? "" : nested + ".";
+            List<String> own = fieldsOf(nested.isEmpty() ? name : name + "." + nested, prefix, index).stream()
+                    .filter(field -> index.types().get(field).startsWith("date"))
+                    .map(field -> field.substring(prefix.length()))
+                    .toList();
+            if (!own.isEmpty()) {
+                dates.put(nested, own);
+            }
+        }
+        return new DateColumns(dates);
+    }
+
+    private static List<String> nestedFieldsOf(RemoteIndex.Description index) {
+        return index.types().keySet().stream()
+                .filter(field -> index.types().get(field).equals("nested"))
+                .toList();
     }
 
     /** On both sides of the cut, and close to it, since they expire. One that is overwritten is kept only while the cut is held. */
     private void copyTombstones() throws IOException {
-        for (Tombstones each : tombstones) {
+        for (Tombstones each : tombstones.values()) {
             each.copyTo(writer);
         }
     }
@@ -126,17 +155,15 @@ final class BackupAttempt {
 
     /** @param columns as they were before the cut. A restore maps those that have come since after the documents */
     private Manifest.Index entry(
-            String name, RemoteIndex.Description index, List<String> columns, JsonNode aliases, Fingerprint contents)
+            String name, RemoteIndex.Description index, CutReader.Columns columns, JsonNode aliases, CutReader.Contents contents)
             throws SQLException {
-        List<String> own = columns;
+        List<String> own = columns.fields();
         List<String> nested = new ArrayList<>();
-        if (columns.size() < index.types().size()) {
+        if (own.size() < index.types().size()) {
             own = fieldsOf(name, "", index);
-            for (var field : index.types().entrySet()) {
-                if (field.getValue().equals("nested")) {
-                    nested.add(field.getKey());
-                    nested.addAll(fieldsOf(name + "." + field.getKey(), field.getKey() + ".", index));
-                }
+            for (String field : nestedFieldsOf(index)) {
+                nested.add(field);
+                nested.addAll(fieldsOf(name + "." + field, field + ".", index));
             }
             var _ = describe(name);
         }
@@ -150,8 +177,10 @@ final class BackupAttempt {
                 nested,
                 index.mappings(),
                 aliases,
-                writer.widthsOf(name),
-                contents,
+                writer.widthsOf(name, false),
+                writer.widthsOf(name, true),
+                contents.documents(),
+                new Manifest.Dates(columns.dates(), contents.dates()),
                 writer.hasTombstones(name));
     }
 

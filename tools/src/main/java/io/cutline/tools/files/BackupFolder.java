@@ -13,6 +13,7 @@ import java.util.HexFormat;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.zip.GZIPInputStream;
 
 /**
@@ -25,8 +26,8 @@ record BackupFolder(Path dir) {
 
     private static final int LONGEST_FILE_NAME = 255;
 
-    static String fileName(String index, int width) {
-        return fileName(index, "." + width + ".ndjson.gz");
+    static String fileName(String index, int width, boolean ofEarlier) {
+        return fileName(index, "." + width + (ofEarlier ? ".earlier" : "") + ".ndjson.gz");
     }
 
     static String tombstonesName(String index) {
@@ -61,8 +62,8 @@ record BackupFolder(Path dir) {
         }
         Manifest manifest = Json.EXACT.readValue(text, Manifest.class);
         for (Manifest.Index index : manifest.indices()) {
-            for (int width : index.widths()) {
-                requireIntact(fileName(index.name(), width), checksums);
+            for (Manifest.File file : manifest.filesOf(index)) {
+                requireIntact(file.name(), checksums);
             }
             if (index.hasTombstones()) {
                 requireIntact(tombstonesName(index.name()), checksums);
@@ -78,8 +79,8 @@ record BackupFolder(Path dir) {
     }
 
     /** Rows are numbered by document. The sink sees each as it is read. */
-    Rows documents(String index, int width, CutReader.Sink sink) throws IOException {
-        return new Documents(open(fileName(index, width)), index, width, sink);
+    Rows documents(String index, Manifest.File file, Consumer<CutReader.Document> sink) throws IOException {
+        return new Documents(open(file.name()), index, file.width(), sink);
     }
 
     BufferedReader open(String name) throws IOException {
@@ -91,10 +92,10 @@ record BackupFolder(Path dir) {
         private final BufferedReader reader;
         private final String index;
         private final int width;
-        private final CutReader.Sink sink;
+        private final Consumer<CutReader.Document> sink;
         private long count;
 
-        Documents(BufferedReader reader, String index, int width, CutReader.Sink sink) {
+        Documents(BufferedReader reader, String index, int width, Consumer<CutReader.Document> sink) {
             this.reader = reader;
             this.index = index;
             this.width = width;

@@ -42,10 +42,10 @@ final class BackupWriter implements Closeable {
         unfinished = Files.createTempDirectory(target.getParent(), target.getFileName() + ".unfinished-");
     }
 
-    void add(CutReader.Document document) throws IOException {
+    void add(CutReader.Document document, boolean isEarlier) throws IOException {
         widths.computeIfAbsent(document.index(), _ -> new TreeSet<>()).add(document.width());
         String source = document.source();
-        file(BackupFolder.fileName(document.index(), document.width()))
+        file(BackupFolder.fileName(document.index(), document.width(), isEarlier))
                 .write("{\"create\":{\"_id\":" + Json.write(document.id())
                         + ",\"version_type\":\"external\",\"version\":"
                         + document.version().orElseThrow() + "}}\n"
@@ -68,8 +68,10 @@ final class BackupWriter implements Closeable {
         return files.containsKey(BackupFolder.tombstonesName(index));
     }
 
-    List<Integer> widthsOf(String index) {
-        return List.copyOf(widths.getOrDefault(index, Collections.emptySortedSet()));
+    List<Integer> widthsOf(String index, boolean ofEarlier) {
+        return widths.getOrDefault(index, Collections.emptySortedSet()).stream()
+                .filter(width -> files.containsKey(BackupFolder.fileName(index, width, ofEarlier)))
+                .toList();
     }
 
     void finish(Manifest manifest) throws IOException {

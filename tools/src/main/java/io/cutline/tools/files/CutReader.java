@@ -13,13 +13,14 @@ import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyOut;
 import org.postgresql.util.PSQLState;
@@ -39,6 +40,9 @@ final class CutReader implements AutoCloseable {
 
     private static final String ACTIVITY = "/_cat/activity?format=json";
 
+    /** Marks a row that holds dates, and no document. */
+    private static final int NO_SHARD = -1;
+
     private final Node node;
     private final Connection connection;
     private boolean mayBeClone = true;
@@ -50,8 +54,15 @@ final class CutReader implements AutoCloseable {
      */
     record Document(String index, int width, String id, String source, OptionalLong version) {}
 
+    record Place(int shard, long seqNo) {}
+
+    /** @param fields those by which a document's width is counted */
+    record Columns(List<String> fields, DateColumns dates) {}
+
+    record Contents(Fingerprint documents, Fingerprint dates) {}
+
     interface Sink {
-        void accept(Document document) throws IOException;
+        void accept(Document document, Place place) throws IOException;
     }
 
     CutReader(Node node) throws SQLException {
@@ -148,27 +159,45 @@ final class CutReader implements AutoCloseable {
     }
 
     /** Gives every document to the sink, and returns what each index held. */
-    Map<String, Fingerprint> read(Map<String, List<String>> columnsByIndex, Sink sink)
-            throws SQLException, IOException {
+    Map<String, Contents> read(Map<String, Columns> columnsByIndex, Sink sink) throws SQLException, IOException {
         List<String> indices = List.copyOf(columnsByIndex.keySet());
-        String query = IntStream.range(0, indices.size())
-                .mapToObj(i -> select(i, indices.get(i), columnsByIndex.get(indices.get(i))))
-                .collect(Collectors.joining(" UNION ALL "));
-        Map<String, Fingerprint> contents = new HashMap<>();
-        indices.forEach(index -> contents.put(index, Fingerprint.EMPTY));
+        List<String> ofDocuments = new ArrayList<>();
+        List<String> ofDates = new ArrayList<>();
+        for (int i = 0; i < indices.size(); i++) {
+            Columns columns = columnsByIndex.get(indices.get(i));
+            ofDocuments.add(select(i, indices.get(i), columns.fields()));
+            for (String dates : columns.dates().queries(indices.get(i))) {
+                ofDates.add("SELECT %d, dates, '', 0, '', %d, 0 FROM (%s) d".formatted(i, NO_SHARD, dates));
+            }
+        }
+        if (!ofDates.isEmpty()) {
+            execute("SET TIME ZONE 'UTC'");
+        }
+        String query = Stream.concat(ofDocuments.stream(), ofDates.stream()).collect(Collectors.joining(" UNION ALL "));
+        Fingerprint[] documents = new Fingerprint[indices.size()];
+        Arrays.fill(documents, Fingerprint.EMPTY);
+        Fingerprint[] dates = documents.clone();
         // COPY gives a row at a time. Fetching a fixed number is either slow or too much for wide documents.
         CopyOut copy = connection.unwrap(PGConnection.class).getCopyAPI().copyOut("COPY (" + query + ") TO STDOUT");
         for (byte[] line = copy.readFromCopy(); line != null; line = copy.readFromCopy()) {
             String[] row = new String(line, 0, line.length - 1, StandardCharsets.UTF_8).split("\t");
+            int number = Integer.parseInt(row[0]);
+            var place = new Place(Integer.parseInt(row[5]), Long.parseLong(row[6]));
+            if (place.shard() == NO_SHARD) {
+                dates[number] = dates[number].with(row[1]);
+                continue;
+            }
             String source = unescape(row[4]);
-            String index = indices.get(Integer.parseInt(row[0]));
-            int width = width(columnsByIndex.get(index), row[1], source);
+            String index = indices.get(number);
+            int width = width(columnsByIndex.get(index).fields(), row[1], source);
             var document =
                     new Document(index, width, unescape(row[2]), source, OptionalLong.of(Long.parseLong(row[3])));
-            contents.compute(document.index(), (_, before) -> before.with(document));
-            sink.accept(document);
+            documents[number] = documents[number].with(document);
+            sink.accept(document, place);
         }
-        return contents;
+        return IntStream.range(0, indices.size())
+                .boxed()
+                .collect(Collectors.toMap(indices::get, i -> new Contents(documents[i], dates[i])));
     }
 
     private static String unescape(String value) {
@@ -193,7 +222,7 @@ final class CutReader implements AutoCloseable {
         String nulls = columns.stream()
                 .map(column -> ", " + quote(column) + " IS NULL")
                 .collect(Collectors.joining());
-        return "SELECT %d, concat(''%s), _id, \".version\", _source FROM public.%s"
+        return "SELECT %d, concat(''%s), _id, \".version\", _source, _shard, _seq_no FROM public.%s"
                 .formatted(number, nulls, quote(index));
     }
 

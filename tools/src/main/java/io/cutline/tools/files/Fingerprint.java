@@ -12,6 +12,10 @@ record Fingerprint(long documents, long hashSum) {
         if (document.version().isPresent()) {
             text += document.version().getAsLong();
         }
+        return with(text);
+    }
+
+    Fingerprint with(String text) {
         byte[] hash = Sha256.start().digest(text.getBytes(StandardCharsets.UTF_8));
         return new Fingerprint(documents + 1, hashSum + ByteBuffer.wrap(hash).getLong());
     }

@@ -142,7 +142,7 @@ public final class ImportCommand implements Callable<Integer> {
         // Before anything is read: from now on a delete stops whatever older state of its document is on the way.
         round = new ImportRound(
                 source,
-                () -> keepDeletes(copy, UNTIL_IT_ENDS).path("import_round").asInt());
+                () -> keepDeletes(copy, UNTIL_IT_ENDS).required("import_round").asInt());
         if (prepareOnly) {
             System.out.println("Let your writers write to OpenSearch and then to " + copy.name()
                     + ". Then run this again, without --prepare.");

@@ -14,7 +14,7 @@ final class ImportRound {
     private final IntSupplier begin;
     private int number;
 
-    /** @param begin gives the number of a new round, or 0 if the cluster is below wire level 8 and has none */
+    /** @param begin gives the number of a new round */
     ImportRound(OpenSearchIndex source, IntSupplier begin) {
         this.source = source;
         this.begin = begin;
@@ -67,6 +67,6 @@ final class ImportRound {
     }
 
     private static UnaryOperator<String> boundTo(int round) {
-        return path -> round == 0 ? path : path + (path.contains("?") ? "&" : "?") + "import_round=" + round;
+        return path -> path + (path.contains("?") ? "&" : "?") + "import_round=" + round;
     }
 }

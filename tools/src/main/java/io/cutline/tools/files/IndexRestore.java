@@ -1,6 +1,5 @@
 package io.cutline.tools.files;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.cutline.tools.client.Router;
 import io.cutline.tools.util.ProgressBar;
 import java.io.IOException;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** Creates one index of a backup, fills it, and reads it back. */
@@ -29,23 +29,34 @@ record IndexRestore(Manifest.Index index, BackupFolder folder, Router router, Cu
         }
     }
 
-    /** @param cut the backup's */
-    void run(JsonNode cut) throws IOException, SQLException {
+    void run(Manifest backup) throws IOException, SQLException {
         System.out.println("Restoring " + index.name() + ". If this stops, delete the index before you try again.");
-        Sent sent = createAndFill(Early.ALL, cut);
-        // Columns follow from sources and the mapping, so none is read, and every width is 0.
-        Fingerprint found =
-                reader.read(Map.of(index.name(), List.of()), _ -> {}).get(index.name());
-        requireEqual(found, sent.withoutWidths);
-        System.out.printf("%s: %,d documents, equal to the backup%n", index.name(), found.documents());
+        Sent sent = createAndFill(Early.ALL, backup);
+        Manifest.Dates dates =
+                Objects.requireNonNullElse(index.dates(), new Manifest.Dates(DateColumns.NONE, Fingerprint.EMPTY));
+        // The other columns follow from sources and the mapping, so none is read, and every width is 0.
+        CutReader.Contents found = reader.read(
+                        Map.of(index.name(), new CutReader.Columns(List.of(), dates.columns())), (_, _) -> {})
+                .get(index.name());
+        requireEqual(found.documents(), sent.withoutWidths);
+        if (!found.dates().equals(dates.values())) {
+            throw new IllegalStateException(index.name()
+                    + " has the backup's documents, but reads some of their dates as other instants. Delete it."
+                    + " Restore it on the JDK of the backup's cluster, or take a new backup there after finish-upgrade, or a snapshot");
+        }
+        System.out.printf(
+                "%s: %,d documents, equal to the backup%s%n",
+                index.name(),
+                found.documents().documents(),
+                index.dates() == null ? ", which is of a format that has no instants to compare" : "");
     }
 
-    private Sent createAndFill(Early early, JsonNode cut) throws IOException, SQLException {
+    private Sent createAndFill(Early early, Manifest backup) throws IOException, SQLException {
         var target = UnfinishedIndex.create(remote(), index.settings());
         var mapping = new GrowingMapping(index, target);
         reader.requireSameOverHttp(index.name());
         try {
-            return fill(target, mapping, early, cut);
+            return fill(target, mapping, early, backup);
         } catch (RuntimeException refused) {
             if (early == Early.NOTHING
                     || Stream.<Throwable>iterate(refused, Objects::nonNull, Throwable::getCause)
@@ -57,35 +68,41 @@ record IndexRestore(Manifest.Index index, BackupFolder folder, Router router, Cu
             System.out.printf(
                     "Starting again, with %s fields mapped last, since some documents are older than those.%n",
                     nested ? "the nested" : "all");
-            return createAndFill(nested ? Early.UNNESTED : Early.NOTHING, cut);
+            return createAndFill(nested ? Early.UNNESTED : Early.NOTHING, backup);
         }
     }
 
     /** The mapping grows between files, so that no document meets a field that it is known not to fit. */
-    private Sent fill(UnfinishedIndex target, GrowingMapping mapping, Early early, JsonNode cut) throws IOException {
+    private Sent fill(UnfinishedIndex target, GrowingMapping mapping, Early early, Manifest backup) throws IOException {
         if (early == Early.ALL) {
             mapping.addNested();
         }
         Sent sent = new Sent();
-        var tombstones = new SavedTombstones(index, folder, cut);
+        var tombstones = new SavedTombstones(index, folder, backup.cut());
         var bar = new ProgressBar(index.contents().documents());
         long done = 0;
-        for (int width : index.widths()) {
+        List<Manifest.File> files = backup.filesOf(index);
+        for (int i = 0; i < files.size(); i++) {
+            Manifest.File file = files.get(i);
             if (early != Early.NOTHING) {
-                mapping.widenTo(width);
+                mapping.widenTo(files.stream()
+                        .skip(i)
+                        .mapToInt(Manifest.File::width)
+                        .min()
+                        .orElseThrow());
             }
             long before = done;
-            try (Rows rows = folder.documents(index.name(), width, document -> {
+            try (Rows rows = folder.documents(index.name(), file, document -> {
                 sent.add(document);
                 tombstones.sawDocument(document.id());
             })) {
-                done += importer(target)
+                done += importer(file.isEarlier() ? target::bindEarlier : target::bind)
                         .run(rows, count -> bar.show(before + count))
                         .saved();
             }
         }
         requireEqual(sent.asFiled, index.contents());
-        tombstones.sendThrough(importer(target));
+        tombstones.sendThrough(importer(target::bind));
         awaitCuts();
         mapping.complete();
         return sent;
@@ -108,11 +125,11 @@ record IndexRestore(Manifest.Index index, BackupFolder folder, Router router, Cu
         }
     }
 
-    private Importer importer(UnfinishedIndex target) {
+    private Importer importer(UnaryOperator<String> binding) {
         return new Importer(router, index.name(), Importer.OnClash.SKIP, bad -> {
                     throw new Refused("a document of " + index.name() + " was refused: " + bad.reason());
                 })
-                .boundBy(target::bind);
+                .boundBy(binding);
     }
 
     private RemoteIndex remote() {

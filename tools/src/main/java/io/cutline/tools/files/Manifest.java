@@ -3,6 +3,7 @@ package io.cutline.tools.files;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * What a backup holds.
@@ -20,13 +21,40 @@ record Manifest(
         List<Index> indices,
         List<Templates.Template> templates,
         List<Views.View> views) {
-    static final int FORMAT = 4;
+    static final int FORMAT = 5;
+
+    /** The first whose dates go by the time zone rules that come with the build. */
+    static final int SHIPPED_ZONES_SINCE = 8;
+
+    /** The first at which a restore can have a document read as it was before those. */
+    private static final int EARLIER_DOCUMENTS_SINCE = 9;
+
+    /** The least at which a cluster gives that index's documents the values that they had. */
+    int wireLevelFor(Index index) {
+        return filesOf(index).stream().anyMatch(File::isEarlier)
+                ? Math.max(wireLevel, EARLIER_DOCUMENTS_SINCE)
+                : Math.max(wireLevel, SHIPPED_ZONES_SINCE);
+    }
+
+    /** In the order in which a restore sends them, since a shard takes no earlier document after a later one. */
+    List<File> filesOf(Index index) {
+        Stream<File> earlier = Stream.ofNullable(index.earlierWidths())
+                .flatMap(List::stream)
+                .map(width -> new File(BackupFolder.fileName(index.name(), width, true), width, true));
+        // Before format 5 only the cluster's level tells.
+        boolean allAreEarlier = index.earlierWidths() == null && wireLevel < SHIPPED_ZONES_SINCE;
+        Stream<File> others = index.widths().stream()
+                .map(width -> new File(BackupFolder.fileName(index.name(), width, false), width, allAreEarlier));
+        return Stream.concat(earlier, others).toList();
+    }
 
     /**
      * @param fields types by name, in the order of the columns
      * @param nestedFields each nested field, followed by the columns of its table. Null before format 4
      * @param mappings as the index gave them. Null in format 1, as are the aliases
      * @param widths those for which it has a file of documents, rising
+     * @param earlierWidths likewise, of the documents that were written below wire level 8. Null before format 5
+     * @param dates null before format 5
      */
     record Index(
             String name,
@@ -36,6 +64,14 @@ record Manifest(
             JsonNode mappings,
             JsonNode aliases,
             List<Integer> widths,
+            List<Integer> earlierWidths,
             Fingerprint contents,
+            Dates dates,
             boolean hasTombstones) {}
+
+    /** What the cluster made of an index's dates. */
+    record Dates(DateColumns columns, Fingerprint values) {}
+
+    /** Of documents. */
+    record File(String name, int width, boolean isEarlier) {}
 }

@@ -29,7 +29,6 @@ import picocli.CommandLine.Parameters;
             "Exits with 1 if they are whole, but an alias, a view or a template could not be restored."
         })
 public final class RestoreCommand implements Callable<Integer> {
-    private static final int IF_UNUSED_SINCE = 8;
     private static final String IN_USE = "that name is in use";
 
     @Parameters(index = "0", paramLabel = "DIR", description = "A folder that backup made.")
@@ -53,20 +52,20 @@ public final class RestoreCommand implements Callable<Integer> {
         for (Manifest.Index index : indices) {
             var remote = new RemoteIndex(options.node().rest(), index.name());
             int wireLevel = remote.wireLevel();
-            if (wireLevel < manifest.wireLevel()) {
+            if (wireLevel < manifest.wireLevelFor(index)) {
                 throw new IllegalStateException(
-                        "the backup is of wire level %d, and at level %d its documents could mean other values. Run finish-upgrade first"
-                                .formatted(manifest.wireLevel(), wireLevel));
+                        "the backup needs wire level %d, and at level %d its documents could mean other values. Run finish-upgrade first"
+                                .formatted(manifest.wireLevelFor(index), wireLevel));
             } else if (remote.describe().isPresent()) {
                 throw new IllegalStateException(index.name() + " exists, so nothing was restored");
             } else if (index.mappings() != null) {
-                SavedMappings.spellOut(index.mappings(), manifest, wireLevel);
+                SavedMappings.spellOut(index.mappings(), manifest);
             }
         }
         try (CutReader reader = new CutReader(options.node());
                 Router router = new Router(List.of(options.node()))) {
             for (Manifest.Index index : indices) {
-                new IndexRestore(index, folder, router, reader).run(manifest.cut());
+                new IndexRestore(index, folder, router, reader).run(manifest);
             }
         }
         boolean isWhole = restoreAliases(indices);
@@ -114,8 +113,7 @@ public final class RestoreCommand implements Callable<Integer> {
         if (rest.get("/" + RemoteIndex.escape(alias) + "/_alias").refusal().isEmpty()) {
             return Optional.of(IN_USE);
         }
-        String condition = new RemoteIndex(rest, alias).wireLevel() >= IF_UNUSED_SINCE ? "?if_unused=true" : "";
-        RestClient.Response reply = rest.post("/_aliases" + condition, Json.write(Map.of("actions", additions)));
+        RestClient.Response reply = rest.post("/_aliases?if_unused=true", Json.write(Map.of("actions", additions)));
         return reply.status() == HttpURLConnection.HTTP_CONFLICT ? Optional.of(IN_USE) : reply.refusal();
     }
 

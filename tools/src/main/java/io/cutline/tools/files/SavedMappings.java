@@ -10,17 +10,11 @@ final class SavedMappings {
 
     private SavedMappings() {}
 
-    /**
-     * Changes one of a backup's mappings in place.
-     *
-     * @param wireLevel of the cluster that is to get it
-     */
-    static void spellOut(JsonNode mappings, Manifest backup, int wireLevel) {
+    /** Changes one of a backup's mappings in place. */
+    static void spellOut(JsonNode mappings, Manifest backup) {
         int format = backup.format();
-        boolean defaultDiffers =
-                backup.wireLevel() < EMPTY_TAKES_NULL_VALUE_SINCE && wireLevel >= EMPTY_TAKES_NULL_VALUE_SINCE;
         parts(mappings).toList().forEach(part -> {
-            if ((format < 4 || defaultDiffers) && part.has("null_value")) {
+            if (backup.wireLevel() < EMPTY_TAKES_NULL_VALUE_SINCE && part.has("null_value")) {
                 part.put("empty_takes_null_value", false);
             }
             if (format == 2) {

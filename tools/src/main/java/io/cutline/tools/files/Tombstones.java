@@ -11,6 +11,10 @@ import java.util.Arrays;
 final class Tombstones {
     private final RemoteIndex index;
     private final long[] listedThrough;
+    private final long[] shippedZonesFrom;
+
+    /** A leader of an earlier build does not say. If this guess is wrong, a restore finds that the dates differ. */
+    private final long ifUnsaid;
 
     record Entry(String id, long version, int shard, long seqNo) {}
 
@@ -18,6 +22,13 @@ final class Tombstones {
         this.index = index;
         listedThrough = new long[shards];
         Arrays.fill(listedThrough, -1);
+        shippedZonesFrom = new long[shards];
+        ifUnsaid = index.wireLevel() < Manifest.SHIPPED_ZONES_SINCE ? Long.MAX_VALUE : 0;
+    }
+
+    /** Whether that write was made below wire level 8. A listing from after it tells. */
+    boolean isEarlier(CutReader.Place write) {
+        return write.seqNo() < shippedZonesFrom[write.shard()];
     }
 
     /** Copies those that were made since the last call. */
@@ -26,6 +37,7 @@ final class Tombstones {
             JsonNode page;
             do {
                 page = index.tombstones(shard, listedThrough[shard] + 1);
+                shippedZonesFrom[shard] = page.path("shipped_zones_from").asLong(ifUnsaid);
                 for (JsonNode each : page.required("tombstones")) {
                     listedThrough[shard] = each.required("_seq_no").asLong();
                     writer.add(

@@ -1,13 +1,9 @@
 """A restore gives the rows of its backup (O11, O12, U4), and the changelog says that restored documents keep their
 dates. Dates that were written before `finish-upgrade` are read by the new rules when they are restored, and move by up
 to twelve hours. `restore` says "equal to the backup".
-
-With `control` nobody runs
-`finish-upgrade`.
 """
 
 import subprocess
-import sys
 from typing import Any
 
 import lib
@@ -41,8 +37,7 @@ with Cluster(1, "400m") as c:
     lib.PRODUCT = PRODUCT
     c.start(0)
     c.green()
-    if "control" not in sys.argv:
-        must("finish-upgrade", c.call(0, "POST", "/_cluster/_finish_upgrade"))
+    must("finish-upgrade", c.call(0, "POST", "/_cluster/_finish_upgrade"))
     before = instants()
     run("backup")
     must("the deletion", c.call(0, "DELETE", "/t"))
