@@ -1,18 +1,26 @@
-# A restore moved dates that were written before `finish-upgrade` (open)
+# A restore moved dates that were written below wire level 8
 
 **Found by** a model's independent test of the operator's tools. The fixes of [K18](k18-zone-rules-differ.md) and [230](230-zone-names-shift-dates.md) caused it.
 
-**How it showed.** `12:00 PST` in July moved by an hour, and `12:00:00` under `hh||HH` by twelve. The tool said "equal to the backup" (`repro/open/restore_shifts_earlier_dates.py`).
+**How it showed.** `12:00 PST` in July moved by an hour, and `12:00:00` under `hh||HH` by twelve. The tool said "equal to the backup" (`repro/fixed/restore_shifts_earlier_dates.py`).
 
-**Cause.** A row's dates go by the rules that it was written under. A backup did not keep which, and a restore wrote every row under the new ones.
+**Cause.** A row's dates go by the rules that it was written under. A backup did not keep which, a restore wrote every row under the new ones, and it compared only sources.
 
-**A fix that is not applied** is in [this patch](257-file-earlier-rows-apart.patch). It adds a field to a message, and was ready only after messages were frozen for the final tests. With it, a shard's list of tombstones also says at which sequence number its new rules begin, and the backup files the documents before that apart. In a backup of an earlier format, all are such.
-The restore sends them first, while the index's `_meta` says so, and leaders log those writes as they would below wire level 8. What an entry does is unchanged.
+**The fix.** A shard's list of tombstones also says at which sequence number its new rules begin, and the backup files the documents before that apart. In a backup from below level 8, all are such.
+The restore sends them first, each marked in its own write, and a shard goes over to the new rules only at its first unmarked document. That needs level 9, so such a restore is refused below it.
+A backup also sums a hash of every date column, nested ones too, and the restore compares it. That is format 5.
 
-**Not chosen.** To write offsets into the sources would change `_source`. An option of the field cannot serve an index that has rows of both kinds.
+| option | why not |
+| --- | --- |
+| Say it in the index's `_meta`, as the patch in 09c368c4 did | A node that had yet to hear of the change could pass the first later documents on as earlier ones. A leader of 09c368c4 would take the index for finished |
+| Write offsets into the sources | It changes `_source` |
+| An option of the field | It cannot serve an index that has rows of both kinds |
+| A hidden column for a row's rules | A worker of 09c368c4 would read it as NULL, and SQL would show it for ever |
+| Compare dates in a second statement | A transaction gives up its cut after ten minutes |
 
-**Tests.** The script is expected to fail. With the patch it said `ok`, the patch's case of `BackupTest` passed, and five restores in a model's independent test matched in every column.
+**Tests.** `StoredFormatsTest.aBackupIsRestored` failed without the fix for the real backups of 17db488a, 10d010e9 and fd08bf64. `BackupTest` has an index with rows of both kinds, and a backup whose dates differ.
 
-**The patch's cost.** A skippable field of wire level 8. Restored earlier rows go by each node's JDK, as their originals did. A field that some later document does not fit is mapped after all the earlier ones, which then have it only in their sources.
+**The cost.** A backup reads a second, short row for each row that has a date column. A field that some later document does not fit is mapped after all the earlier ones, which then have it only in their sources.
 
-**What it would leave,** by reading. Behind a load balancer, a node that has yet to hear of the change of `_meta` could pass the first later documents on as earlier ones.
+**Left.** A backup that 09c368c4 took at level 8 does not say which documents are earlier, and has no instants, so nothing can tell. All its documents get the new rules, and the restore says that it compared no dates.
+A leader of 09c368c4 does not say either. That backup has the instants, so its restore fails if they moved.
