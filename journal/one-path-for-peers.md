@@ -32,7 +32,7 @@ Nodes of 09c368c4 at level 7 take level 8 from it, and refuse their older member
 
 ## The saved folders
 
-`acceptance/src/test/resources/stored` has, for each of six builds, three secured nodes that were restarted once and then killed with writes in their logs. Beside them are the build's backup, its snapshot and its own answers, 2.1 MB in all.
+`acceptance/src/test/resources/stored` has, for each of six builds, three secured nodes that were restarted once and then killed with writes in their logs. Beside them are the build's backup, its snapshot and its own answers, 2 MB in all.
 `StoredFormatsTest` opens each, compares every row and document on every node, finishes the upgrade, restarts, and compares again. It replaced `OlderBuildTest`, which compiled three old commits.
 That also had old builds refuse this one. Those checks are now `earlier_build_opens_a_later_folder.py`, and the bytes of the refusal are in `NettyTransportTest`.
 

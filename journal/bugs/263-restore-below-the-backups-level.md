@@ -2,7 +2,7 @@
 
 **Found by** a model's independent test of the operator's tools.
 
-**How it showed.** Each `""` that had been its field's `null_value` was NULL (`repro/fixed/restore_below_level_8_drops_null_values.py`). By reading, dates could move too.
+**How it showed.** Each `""` that had been its field's `null_value` was NULL (`repro/fixed/restore_below_level_8_drops_null_values.py` of 09c368c4). By reading, dates could move too.
 
 **Cause.** Level 7 reads the same mapping and source otherwise, and a backup did not know its level.
 

@@ -20,4 +20,4 @@ So a mixed cluster and a replay give what they gave. Queries change rules when t
 
 **The cost.** A library of 0.5 MB, a few bytes in each entry, and a wire level for each later edition. A document that is written again may move to another instant where the two editions differ.
 
-**Left.** Nothing recorded which JDK parsed a row below level 8, so those rows go by each node's until they are written again. A format with `z` takes [its zones' names](230-zone-names-shift-dates.md) from the JDK.
+**Left.** Nothing recorded which JDK parsed a row below level 8, so those rows went by each node's until [bug 356](356-earlier-dates-differ-by-jdk.md) was fixed. A format with `z` takes [its zones' names](230-zone-names-shift-dates.md) from the JDK.

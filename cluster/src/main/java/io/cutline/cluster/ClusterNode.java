@@ -206,6 +206,7 @@ public final class ClusterNode implements AutoCloseable {
         catalog.listen(documents.witness()::see);
         own(new KeptTestimony(documents.witness(), folder.testimony(), own(new ThreadScheduler("testimony"))));
         shardStore.numberings().proposeThrough(documents::renumber);
+        shardStore.earlierDates().logThrough(documents::log);
         catalog.listen(discovery::update);
         catalog.listen(health::see);
         catalog.listen(logins::see);

@@ -10,6 +10,9 @@ import java.util.UUID;
 
 /** One change to one document, or to how a shard numbers or keeps them. Sources are the client's JSON, unparsed. */
 public sealed interface Write {
+    /** The import round of a copy that no deletion by query can have overtaken. */
+    int ENDLESS_ROUND = Integer.MAX_VALUE;
+
     String id();
 
     /** The documents, or parts of one, that it carries. */
@@ -20,7 +23,7 @@ public sealed interface Write {
             case Update update ->
                 update.upsert().map(upsert -> List.of(update.doc(), upsert)).orElseGet(() -> List.of(update.doc()));
             case UpdateBySpelling update -> update.request().sources();
-            case Delete _, Renumber _, Pinning _ -> List.of();
+            case Delete _, Renumber _, Pinning _, PinZones _ -> List.of();
         };
     }
 
@@ -168,6 +171,20 @@ public sealed interface Write {
         @Override
         public String id() {
             return "_pin";
+        }
+    }
+
+    /**
+     * Says by which rules the shard's rows from below wire level 8 are read. Only the first has an effect. It takes no sequence number.
+     *
+     * @param rules as {@link io.cutline.core.expr.value.PinnedZones} encodes them
+     */
+    @Since(9)
+    @Tag(56)
+    record PinZones(String rules) implements Write {
+        @Override
+        public String id() {
+            return "_zones";
         }
     }
 

@@ -370,14 +370,54 @@ class BackupTest {
         Files.write(documents, Arrays.copyOf(whole, whole.length - 1));
         assertThat(run(fresh, "restore").output()).contains("fragile.0.ndjson.gz is damaged");
         Files.write(documents, whole);
-        forgeManifest("\"format\" : 4", "\"format\" : 5");
-        assertThat(run(fresh, "restore").output()).contains("the backup has format 5");
+        forgeManifest("\"format\" : 5", "\"format\" : 6");
+        assertThat(run(fresh, "restore").output()).contains("the backup has format 6");
         assertThat(fresh.rest(0).get("/fragile").status()).isEqualTo(404);
 
-        forgeManifest("\"format\" : 5", "\"format\" : 4");
+        forgeManifest("\"format\" : 6", "\"format\" : 5");
         forgeManifest("\"hashSum\" : -?\\d+", "\"hashSum\" : 7");
         Program restore = run(fresh, "restore");
         assertThat(restore.output()).contains("fragile differs from the backup");
+        assertThat(restore.exitCode()).isNotZero();
+    }
+
+    /** The earlier documents fit a field that a later one does not. */
+    @Test
+    void datesFromBeforeAndAfterAnUpgradeKeepTheirInstants() throws IOException, GeneralSecurityException {
+        String key = rest.put("/dated", """
+                        {"settings": {"number_of_shards": 2}, "mappings": {"dynamic": false,
+                         "_meta": {"cutline_restore": "unfinished"}, "properties": {
+                           "at": {"type": "date", "format": "yyyy-MM-dd HH:mm z"},
+                           "stops": {"type": "nested", "properties": {"at": {"type": "date"}}}}}}""").require().required("restore_key").asText();
+        String document = """
+                {"at": "2024-07-01 12:00 PST", "stops": [{"at": "1960-07-01T12:00[Europe/Oslo]"}], "late": "%s"}""";
+        for (int id = 0; id < 6; id++) {
+            rest.put("/dated/_create/" + id + "?earlier_zones=true&restore_key=" + key, document.formatted(id))
+                    .require();
+        }
+        rest.put("/dated/_mapping", "{\"_meta\": {}}").require();
+        assertThat(rest.put("/dated/_create/x?earlier_zones=true", "{}").status())
+                .isEqualTo(400);
+        for (int id = 4; id < 10; id++) {
+            rest.put("/dated/_doc/" + id, document.formatted(id == 9 ? "word" : "1"))
+                    .require();
+        }
+        rest.put("/dated/_mapping", "{\"properties\": {\"late\": {\"type\": \"long\", \"ignore_malformed\": true}}}")
+                .require();
+        assertThat(answer(cluster, "SELECT count(*) FROM dated GROUP BY at ORDER BY at")
+                        .get("rows"))
+                .hasToString("[[4],[6]]");
+
+        assertThat(run(cluster, "backup", "dated").exitCode()).isZero();
+        assertThat(run(fresh, "restore").require()).contains("equal to the backup");
+        String query = "SELECT _id, d.at, s.at, late FROM dated d JOIN \"dated.stops\" s USING (_id) ORDER BY 1";
+        assertThat(answer(fresh, query)).isEqualTo(answer(cluster, query));
+
+        // The same sources, and other dates than the backup has recorded.
+        fresh.rest(0).delete("/dated").require();
+        forgeManifest("yyyy-MM-dd HH:mm z", "yyyy-dd-MM HH:mm z");
+        Program restore = run(fresh, "restore");
+        assertThat(restore.output()).contains("reads some of their dates as other instants");
         assertThat(restore.exitCode()).isNotZero();
     }
 

@@ -269,12 +269,19 @@ public final class Documents {
 
     /** Begins an epoch of a shard's numbers. The result is a conflict if another node's came first. */
     public CompletableFuture<WriteResult> renumber(UUID uuid, int shard, Write.Renumber entry) {
+        return log(uuid, shard, List.of(entry)).thenApply(List::getFirst);
+    }
+
+    /** Sends a shard the writes that one of its replicas asks for, in one entry. */
+    public CompletableFuture<List<WriteResult>> log(UUID uuid, int shard, List<Write> writes) {
+        List<Routed> routed = IntStream.range(0, writes.size())
+                .mapToObj(position -> new Routed(position, shard, writes.get(position)))
+                .toList();
         return context.catalog().state().indices().values().stream()
                 .filter(index -> index.uuid().equals(uuid))
                 .findAny()
-                .map(index -> apply(index, index.groupOf(shard), List.of(new Routed(0, shard, entry))))
-                .orElseGet(() -> CompletableFuture.failedFuture(ErrorCode.INDEX_NOT_FOUND.error("no such index")))
-                .thenApply(List::getFirst);
+                .map(index -> apply(index, index.groupOf(shard), routed))
+                .orElseGet(() -> CompletableFuture.failedFuture(ErrorCode.INDEX_NOT_FOUND.error("no such index")));
     }
 
     /** Logs one step of a pin for each shard, in one entry for each group. Every group is tried, whichever fail. */

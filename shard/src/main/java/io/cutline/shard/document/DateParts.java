@@ -5,6 +5,9 @@ import static java.time.temporal.ChronoField.DAY_OF_WEEK;
 import static java.time.temporal.ChronoField.MONTH_OF_YEAR;
 import static java.time.temporal.ChronoField.YEAR;
 
+import io.cutline.core.expr.value.PinnedZones;
+import java.time.zone.ZoneRules;
+import java.util.Optional;
 import io.cutline.core.expr.value.ZoneEdition;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -39,6 +42,29 @@ final class DateParts {
         if (!ZoneEdition.named(named).equals(named)) {
             return null;
         }
+        Instant instant = byEdition(named, parts);
+        boolean wentByTheJdk = instant != null
+                && ZoneEdition.current() == ZoneEdition.JDK
+                && !(named instanceof ZoneOffset)
+                && !(parts.isSupported(ChronoField.INSTANT_SECONDS) && parts.isSupported(ChronoField.OFFSET_SECONDS));
+        return wentByTheJdk
+                ? PinnedZones.currentRulesOf(named)
+                        .map(pinned -> byRules(pinned, named, parts).orElse(instant))
+                        .orElse(instant)
+                : instant;
+    }
+
+    /** Empty if the JDK's rules give that local time the same offsets. The format may then have chosen between two, by the zone's name. */
+    private static Optional<Instant> byRules(ZoneRules pinned, ZoneId region, TemporalAccessor parts) {
+        ZoneRules own = region.getRules();
+        return Optional.ofNullable(instantIn(ZoneOffset.UTC, parts))
+                .map(time -> LocalDateTime.ofInstant(time, ZoneOffset.UTC))
+                .filter(time -> !pinned.getValidOffsets(time).equals(own.getValidOffsets(time))
+                        || !pinned.getOffset(time).equals(own.getOffset(time)))
+                .map(time -> time.toInstant(pinned.getOffset(time)));
+    }
+
+    private static Instant byEdition(ZoneId named, TemporalAccessor parts) {
         ZoneId zone =
                 named instanceof ZoneOffset ? named : ZoneEdition.current().of(named);
         // The format has gone by the JDK's rules.

@@ -1,5 +1,6 @@
 package io.cutline.shard.part;
 
+import io.cutline.core.expr.value.PinnedZones;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.FieldOption;
 import io.cutline.core.data.Mapping;
@@ -42,12 +43,14 @@ public final class MappingHistory {
      *
      * @param columns one string for all the shards of an index
      * @param fitting the {@link FittingFields}
+     * @param pinnedZones as {@link PinnedZones} encodes them
      */
-    public record Encoded(String columns, String fromSeqNos, long shippedZonesFrom, String fitting) {
+    public record Encoded(
+            String columns, String fromSeqNos, long shippedZonesFrom, String fitting, Optional<String> pinnedZones, boolean hasCheckedDates) {
         public static final Encoded EMPTY = new Encoded("", "");
 
         public Encoded(String columns, String fromSeqNos) {
-            this(columns, fromSeqNos, NOT_YET, "");
+            this(columns, fromSeqNos, NOT_YET, "", Optional.empty(), false);
         }
     }
 
@@ -73,7 +76,10 @@ public final class MappingHistory {
 
     private volatile Parsed parsed;
     private volatile long shippedZonesFrom = NOT_YET;
+    private volatile Optional<PinnedZones> pinnedZones = Optional.empty();
+    private volatile boolean hasCheckedDates;
     private volatile Mapping mapping = Mapping.EMPTY;
+    private volatile boolean hasMapping;
 
     private MappingHistory(ColumnDigests columns, long[] fromSeqNos) {
         parsed = new Parsed(columns, fromSeqNos, FittingFields.unknown(columns, fromSeqNos.length));
@@ -91,6 +97,8 @@ public final class MappingHistory {
         MappingHistory history = new MappingHistory(columns, fromSeqNos);
         history.parsed = new Parsed(columns, fromSeqNos, FittingFields.decode(columns, fromSeqNos, encoded.fitting()));
         history.shippedZonesFrom = encoded.shippedZonesFrom();
+        history.pinnedZones = encoded.pinnedZones().map(PinnedZones::decode);
+        history.hasCheckedDates = encoded.hasCheckedDates();
         return history;
     }
 
@@ -120,6 +128,11 @@ public final class MappingHistory {
         return mapping;
     }
 
+    /** Whether there has been a {@link #change} since the shard opened. */
+    public boolean hasMapping() {
+        return hasMapping;
+    }
+
     /** Before the first {@link #change}. */
     public void noteKinds(IndexReader segments) {
         FieldInfos.getMergedFieldInfos(segments).forEach(field -> kinds.put(field.name, field.getDocValuesType()));
@@ -143,6 +156,7 @@ public final class MappingHistory {
         ColumnDigests digests = digestsOf(next);
         parsed = new Parsed(digests, fromSeqNos, fitting().under(next, digests, fromSeqNos, seqNo));
         mapping = next;
+        hasMapping = true;
     }
 
     /** Rows go by the shipped rules from {@code seqNo} on, unless earlier ones do. Only as for {@link #change}. */
@@ -156,8 +170,29 @@ public final class MappingHistory {
         return shippedZonesFrom;
     }
 
-    public ZoneEdition zonesAt(long seqNo) {
-        return seqNo < shippedZonesFrom ? ZoneEdition.JDK : ZoneEdition.SHIPPED;
+    /** From now on these stand for the JDK's rules, unless others do already. Only as for {@link #change}. */
+    public void pinZones(PinnedZones rules) {
+        if (pinnedZones.isEmpty()) {
+            pinnedZones = Optional.of(rules);
+        }
+    }
+
+    public Optional<PinnedZones> pinnedZones() {
+        return pinnedZones;
+    }
+
+    /** Notes that every live row's dates are those of the {@link #pinnedZones}. */
+    public void noteCheckedDates() {
+        assert pinnedZones.isPresent();
+        hasCheckedDates = true;
+    }
+
+    public boolean hasCheckedDates() {
+        return hasCheckedDates;
+    }
+
+    public RowZones zonesAt(long seqNo) {
+        return new RowZones(seqNo < shippedZonesFrom ? ZoneEdition.JDK : ZoneEdition.SHIPPED, pinnedZones);
     }
 
     /** An array, or a field that an older build has turned from a number into a string, or the like, stays in the sources. */
@@ -184,6 +219,8 @@ public final class MappingHistory {
                         .mapToObj(from -> Long.toString(from <= maxSeqNo ? from : NEVER))
                         .collect(Collectors.joining("\n")),
                 shippedZonesFrom <= maxSeqNo + 1 ? shippedZonesFrom : NOT_YET,
-                now.fitting().encode(maxSeqNo));
+                now.fitting().encode(maxSeqNo),
+                pinnedZones.map(PinnedZones::encoded),
+                hasCheckedDates);
     }
 }

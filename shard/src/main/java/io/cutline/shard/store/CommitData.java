@@ -3,6 +3,7 @@ package io.cutline.shard.store;
 import io.cutline.shard.numbering.Epochs;
 import io.cutline.shard.part.MappingHistory;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -24,6 +25,9 @@ record CommitData(
         String numberings,
         String pins) {
     static final String PINS = "pins";
+
+    /** Empty text stands for rules that are just the shipped ones. */
+    private static final String UNPINNED = "none";
 
     static final CommitData EMPTY =
             new CommitData(Progress.START, -1, -1, "", "", MappingHistory.Encoded.EMPTY, "", "");
@@ -48,7 +52,12 @@ record CommitData(
                         data.getOrDefault("parsed_columns", ""),
                         data.getOrDefault("parsed_from", ""),
                         Long.parseLong(data.getOrDefault("shipped_zones_from", Long.toString(MappingHistory.NOT_YET))),
-                        data.getOrDefault("fitting_from", "")),
+                        data.getOrDefault("fitting_from", ""),
+                        Optional.of(data.getOrDefault("pinned_zones", UNPINNED))
+                                .filter(rules -> !rules.equals(UNPINNED))
+                                // Shards with equal rules share them.
+                                .map(String::intern),
+                        Boolean.parseBoolean(data.get("checked_dates"))),
                 data.getOrDefault("numberings", ""),
                 pinsIn(data));
     }
@@ -83,6 +92,8 @@ record CommitData(
                 Map.entry("wishes", warmSet),
                 Map.entry("shipped_zones_from", Long.toString(mappingHistory.shippedZonesFrom())),
                 Map.entry("fitting_from", mappingHistory.fitting()),
+                Map.entry("pinned_zones", mappingHistory.pinnedZones().orElse(UNPINNED)),
+                Map.entry("checked_dates", Boolean.toString(mappingHistory.hasCheckedDates())),
                 Map.entry("parsed_columns", mappingHistory.columns()),
                 Map.entry("parsed_from", mappingHistory.fromSeqNos()));
     }

@@ -1,8 +1,8 @@
 package io.cutline.shard.store;
 
+import io.cutline.shard.part.RowZones;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
-import io.cutline.core.expr.value.ZoneEdition;
 import io.cutline.core.memory.Turns;
 import io.cutline.shard.Shard;
 import io.cutline.shard.Version;
@@ -33,7 +33,7 @@ final class EntryApplier {
 
     private final View view;
     private final DocumentParser parser;
-    private final ZoneEdition zones;
+    private final RowZones zones;
     private final long term;
     private final Turns.Turn turn;
     private final Turns reads;
@@ -44,7 +44,7 @@ final class EntryApplier {
     EntryApplier(
             View view,
             DocumentParser parser,
-            ZoneEdition zones,
+            RowZones zones,
             Progress before,
             Shard.Stamp stamp,
             Turns.Turn turn,
@@ -87,6 +87,7 @@ final class EntryApplier {
                 case Write.Delete delete -> delete(delete, old);
                 case Write.Renumber renumber -> renumber(renumber);
                 case Write.Pinning pinning -> pin(pinning);
+                case Write.PinZones _ -> new WriteResult.Unchanged(new Version(progress.maxSeqNo(), term, 0));
             };
         } catch (CutlineException refused) {
             return new WriteResult.Failed(refused.code(), shortened(refused.getMessage()));

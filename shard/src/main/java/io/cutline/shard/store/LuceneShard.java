@@ -1,5 +1,6 @@
 package io.cutline.shard.store;
 
+import io.cutline.shard.part.MappingHistory;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.memory.Turns;
 import io.cutline.shard.DeletedId;
@@ -200,7 +201,16 @@ public final class LuceneShard implements Shard, LiveShard {
 
     @Override
     public long shippedZonesFrom() {
-        return state.shippedZonesFrom();
+        return history().shippedZonesFrom();
+    }
+
+    MappingHistory history() {
+        return writer.history();
+    }
+
+    void commitCheckedDates() throws IOException {
+        history().noteCheckedDates();
+        orFail(upkeep::commitEvenIfUnchanged);
     }
 
     @Override

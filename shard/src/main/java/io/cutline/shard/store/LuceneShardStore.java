@@ -44,6 +44,7 @@ public final class LuceneShardStore implements ShardStore {
     private final IOFunction<Path, Directory> disk;
     private final Background background;
     private final JoinIndexProvider projections;
+    private final EarlierDates earlierDates;
     private final AtomicBoolean maintaining = new AtomicBoolean();
     private final Set<LuceneShard> shards = ConcurrentHashMap.newKeySet();
     private final Map<UUID, Integer> maxTermsCounts = new ConcurrentHashMap<>();
@@ -102,6 +103,7 @@ public final class LuceneShardStore implements ShardStore {
                 nanoTime));
         this.disk = disk;
         this.background = background;
+        earlierDates = new EarlierDates(this, shards, background);
         background.everySecond(this::tick);
     }
 
@@ -185,6 +187,10 @@ public final class LuceneShardStore implements ShardStore {
         return projections.joinIndices();
     }
 
+    public EarlierDates earlierDates() {
+        return earlierDates;
+    }
+
     ColumnCache columns() {
         return workshop.cache();
     }
@@ -237,6 +243,7 @@ public final class LuceneShardStore implements ShardStore {
         forgetClosed();
         shards.forEach(LuceneShard::tick);
         projections.tick();
+        earlierDates.tick();
         workshop.cache().advance();
         workshop.pinnedReads().tick(background::build);
         if (maintaining.compareAndSet(false, true)) {

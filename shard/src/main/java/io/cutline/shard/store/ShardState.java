@@ -1,5 +1,7 @@
 package io.cutline.shard.store;
 
+import io.cutline.core.expr.value.PinnedZones;
+import io.cutline.shard.part.RowZones;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.expr.value.ZoneEdition;
 import io.cutline.core.memory.Turns;
@@ -98,10 +100,6 @@ final class ShardState {
         return lastWideBytes;
     }
 
-    long shippedZonesFrom() {
-        return history.shippedZonesFrom();
-    }
-
     synchronized List<WriteResult> apply(Shard.Stamp stamp, Mapping mapping, List<Write> writes, Turns.Turn turn)
             throws IOException {
         requireOpen();
@@ -113,7 +111,12 @@ final class ShardState {
         if (stamp.zones() == ZoneEdition.SHIPPED && writes.stream().anyMatch(Write::needsShippedZones)) {
             history.shipZonesFrom(progress.maxSeqNo() + 1);
         }
-        ZoneEdition zones = history.zonesAt(progress.maxSeqNo() + 1);
+        for (Write write : writes) {
+            if (write instanceof Write.PinZones(String rules)) {
+                history.pinZones(PinnedZones.decode(rules));
+            }
+        }
+        RowZones zones = history.zonesAt(progress.maxSeqNo() + 1);
         EntryApplier applier = new EntryApplier(view, parser, zones, progress, stamp, turn, reads);
         long wideBefore = view.openMemtable().wideBytes();
         List<WriteResult> results = new ArrayList<>(writes.size());

@@ -122,6 +122,14 @@ final class Upkeep {
         }
     }
 
+    /** For a change to the history that no entry has made. */
+    void commitEvenIfUnchanged() throws IOException {
+        try (Deferrable.Hold _ = Deferrable.lock(lock)) {
+            flush();
+            writeCommit(flushed);
+        }
+    }
+
     /** A shard that takes no writes gets no checkpoint, and its last commit would keep the files that merges have replaced. */
     void commitIfIdle() throws IOException {
         try (Deferrable.Hold _ = Deferrable.lock(lock)) {
@@ -136,8 +144,12 @@ final class Upkeep {
         Progress progress = flushed;
         if (progress.equals(committed) && !writer.hasUncommittedChanges()) {
             writer.sweepArchives();
-            return;
+        } else {
+            writeCommit(progress);
         }
+    }
+
+    private void writeCommit(Progress progress) throws IOException {
         // A merge may yet slip into this commit. It only removes rows, so the table covers it, but it may have used a
         // higher floor.
         long tableFloor = floorOf(progress);

@@ -7,7 +7,7 @@ import java.util.regex.Pattern;
 
 /** Whose rules a region's clocks go by. A row keeps the edition that it was written under. See journal/bugs/k18-zone-rules-differ.md. */
 public enum ZoneEdition {
-    /** As in earlier builds. Nodes may differ. */
+    /** As in earlier builds. Nodes may differ, until a shard has {@link PinnedZones}. */
     JDK,
     SHIPPED;
 
