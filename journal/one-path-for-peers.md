@@ -8,7 +8,7 @@ stayed open, such as a failed write that lands late. No new node can mend what a
 | the node finds | it |
 | --- | --- |
 | a peer of its cluster at level 8 or more | takes that level, as an old disk always has |
-| no earlier build: every seed answers with this one, or none has been heard for 10 s | puts level 8 in force by itself. That is the full stop |
+| most voters on this build, and no earlier one: every seed answers with this one, or none has been heard for 10 s | puts level 8 in force by itself. That is the full stop |
 | an earlier build below level 8 | waits, refuses its calls, and says in its log and in health to run `finish-upgrade` on 09c368c4 |
 
 After a full stop the level is 8 and not 9, so 09c368c4 can still be gone back to. The paths were deleted in d78a7c4d.
@@ -21,14 +21,14 @@ After a full stop the level is 8 and not 9, so 09c368c4 can still be gone back t
 | Start every process at level 8 | Our first plan. One greeting would then raise a cluster of 09c368c4 that is still at 7, and shut out its older members. An empty folder would be stamped 8, and do the same under 09c368c4 |
 | Refuse to start on an earlier folder | Formats 4 to 7 would open only by way of 09c368c4 |
 | Another version of the transport while a node waits | An empty or an old disk could not join nodes of 09c368c4 that are at level 8 |
-| Rise only beside a majority of the voters | The last folder of a cluster could not be opened for `accept-metadata-loss` |
 | Exit in place of waiting | A full stop that is done node by node would need each started twice |
 
 A greeting gained `newestLevel`, to tell a waiting node of this build from an earlier build at the same level. It has no `@Since`, since it is needed at the lowest level. No log holds it, and older builds skip it.
 The `@Since(7)` and `@Since(8)` marks stay. They are no second path, and they make the encoder refuse if a waiting node ever tried to store something.
 
-**What it leaves.** A node that is cut off from every seed and voter for its first 10 s takes that for a full stop, and stamps its folder. fd08bf64 then refuses it, which costs that node until the rest are upgraded.
-Nodes of 09c368c4 at level 7 take level 8 from it, and refuse their older members likewise. To those it is a partition, and nothing is lost.
+**A wrong guess (372).** At first 10 s of silence alone counted as a full stop, so that a cluster's last folder would open for `accept-metadata-loss`. We took the harm for that of a partition.
+A model's independent test cut off one node for 25 s as it was upgraded. It stamped its folder, raised a node of 09c368c4 on its return, and so shut out the third: no write was lost, but none was taken either.
+Now most of the metadata's voters must have answered, or an operator must run `confirm-alone`.
 
 ## The saved folders
 

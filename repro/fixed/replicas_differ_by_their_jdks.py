@@ -35,7 +35,9 @@ def answers() -> list[Any]:
 usual = subprocess.check_output(["bash", "-c", '. bin/jdk.sh; find_jdk; echo "$JAVA_HOME"'], cwd=PRODUCT, text=True)
 lib.PRODUCT = built("fd08bf64")
 with tempfile.TemporaryDirectory(dir=SCRATCH) as other, Cluster(3, "400m") as c:
-    shutil.copytree(usual.strip(), other, dirs_exist_ok=True, ignore=shutil.ignore_patterns("jmods", "src.zip", "legal"))
+    shutil.copytree(
+        usual.strip(), other, dirs_exist_ok=True, ignore=shutil.ignore_patterns("jmods", "src.zip", "legal")
+    )
     rules = pathlib.Path(other, "lib/tzdb.dat")
     parts = rules.read_bytes().split(b"Europe/Paris")
     rules.write_bytes(b"Africa/Lagos".join(part.replace(b"Africa/Lagos", b"Europe/Paris") for part in parts))

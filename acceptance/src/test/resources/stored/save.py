@@ -202,11 +202,15 @@ class Contents:
         kept = ["found", "_source", *(["_seq_no", "_primary_term"] if of_folders else [])]
         for index in ("copied", "single"):
             query(f"SELECT _id, {'_seq_no, ' if of_folders else ''}* FROM {index} ORDER BY _id")
-            query(f"SELECT word, count(*), sum(\"int\") FROM {index} WHERE big > 9 GROUP BY 1 ORDER BY 1")
+            query(f'SELECT word, count(*), sum("int") FROM {index} WHERE big > 9 GROUP BY 1 ORDER BY 1')
             if "lines" not in self.lacks:
                 query(f'SELECT _id, _position, * FROM "{index}.lines" ORDER BY 1, 2')
             named = [f"{kind}{n}" for kind in ("versioned", "buried") for n in range(0, IDS, 30)]
-            for name in [*map(str, range(IDS)), *(f"dotted{n + i}" for n in range(0, IDS, 30) for i in range(3)), *named]:
+            for name in [
+                *map(str, range(IDS)),
+                *(f"dotted{n + i}" for n in range(0, IDS, 30) for i in range(3)),
+                *named,
+            ]:
                 status, document = self.cluster.call(f"GET /{index}/_doc/{name}")
                 parts = [*kept, "_version"] if name in named and "versions" not in self.lacks else kept
                 answer = {part: document[part] for part in parts if part in document}

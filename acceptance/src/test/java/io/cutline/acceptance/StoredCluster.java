@@ -51,9 +51,12 @@ final class StoredCluster implements AutoCloseable {
                 .mapToObj(n -> "127.56." + format + "." + n)
                 .toList();
         environment = Map.of(
-                "CUTLINE_PASSWORD", PASSWORD,
-                "CUTLINE_SECURITY", dir.resolve("keys/" + hosts.getFirst()).toString(),
-                "CUTLINE_HEAP", "512m");
+                "CUTLINE_PASSWORD",
+                PASSWORD,
+                "CUTLINE_SECURITY",
+                dir.resolve("keys/" + hosts.getFirst()).toString(),
+                "CUTLINE_HEAP",
+                "512m");
         try (Program keys = start("security", "--dir=" + dir.resolve("keys"), String.join(",", hosts))) {
             assertThat(keys.awaitExit()).as(keys::output).isZero();
         }

@@ -227,7 +227,9 @@ public final class GroupCalls {
 
         /** @param shippedZonesFrom empty from 09c368c4. It is a hint that no log holds, and backups need it at level 8 too */
         @Tag(5)
-        record Tombstones(List<DeletedId> deleted, @Added(tag = 0, skippable = true) Optional<Long> shippedZonesFrom) implements Result {}
+        record Tombstones(
+                List<DeletedId> deleted,
+                @Added(tag = 0, skippable = true) Optional<Long> shippedZonesFrom) implements Result {}
 
         @Tag(90)
         record Pins(List<ShardPins.Report> shards) implements Result {}

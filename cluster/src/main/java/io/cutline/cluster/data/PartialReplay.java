@@ -115,7 +115,9 @@ final class PartialReplay implements ClosedLog.Entries {
                 // After a gap the mapping may be a later one, in which the round has ended.
                 .map(write -> mayLackFields ? write.readInRound(0) : write)
                 // The shard's pins and epochs went with its damaged segments.
-                .filter(write -> !(write instanceof Write.Renumber || write instanceof Write.Pinning || write instanceof Write.PinZones))
+                .filter(write -> !(write instanceof Write.Renumber
+                        || write instanceof Write.Pinning
+                        || write instanceof Write.PinZones))
                 .toList();
         long rewrittenBefore = shard.rewrittenBytes();
         boolean mayBeOverLimit = false;

@@ -310,9 +310,10 @@ public final class Discovery implements AutoCloseable {
                 .filter(_ -> awaitsConfirmation);
     }
 
-    /** For an operator: says that the cluster has not grown since the time of this disk. */
+    /** For an operator: says that the cluster has not grown since the time of this disk, and that no earlier build is left running in it. */
     public void confirmAlone() throws IOException {
         folder.vouch();
+        levelFloor.confirmAlone();
     }
 
     /** Completes, with the reason, if this node must not take part. */

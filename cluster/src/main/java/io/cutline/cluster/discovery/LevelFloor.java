@@ -8,7 +8,8 @@ import java.util.Optional;
 /**
  * Keeps a node out of its cluster while that is below {@link WireLevel#LEAST_SHARED}. Meanwhile the node opens and stores nothing, so the
  * earlier build can have the folder back. A peer at that level ends the wait. So does a full stop: a node that finds no earlier build
- * running puts the level in force by itself. Only {@link #doubt} is for any thread. See journal/one-path-for-peers.md.
+ * running, and most of the metadata's voters on this one, puts the level in force by itself. Silence alone may be a partition. Only
+ * {@link #doubt} and {@link #confirmAlone} are for any thread. See journal/one-path-for-peers.md.
  */
 final class LevelFloor {
     /** How long a silent seed, or an earlier build that has fallen silent, is taken to be running. */
@@ -16,6 +17,8 @@ final class LevelFloor {
 
     private final WireLevel level;
     private long quietSinceNanos;
+    private volatile boolean awaitsVoters;
+    private volatile boolean isConfirmedAlone;
     private volatile Optional<String> earlier = Optional.empty();
 
     LevelFloor(WireLevel level, long nowNanos) {
@@ -43,21 +46,44 @@ final class LevelFloor {
             earlier = running;
             quietSinceNanos = nowNanos;
         }
-        boolean hasStoppedInFull =
+        boolean isQuiet =
                 (earlier.isEmpty() && round.everySeedAnswered()) || nowNanos - quietSinceNanos > SILENCE.toNanos();
         // An empty folder has no cluster to speak for.
-        if (hasStoppedInFull && round.self().roster().isPresent()) {
+        boolean mayRise = isQuiet && round.self().roster().isPresent();
+        awaitsVoters = mayRise && !isConfirmedAlone && !hasMostVoters(round.self(), peers);
+        if (mayRise && !awaitsVoters) {
             level.raiseTo(WireLevel.LEAST_SHARED);
         }
         return isReached();
+    }
+
+    private static boolean hasMostVoters(Hello self, List<Hello> peers) {
+        List<String> voters = self.roster().orElseThrow().group().members();
+        long present = voters.stream()
+                .filter(voter -> voter.equals(self.name())
+                        || peers.stream().anyMatch(peer -> peer.name().equals(voter)))
+                .count();
+        return 2 * present > voters.size();
+    }
+
+    /** Takes an operator's word that the voters which are silent are gone for good. */
+    void confirmAlone() {
+        isConfirmedAlone = true;
     }
 
     private boolean isReached() {
         return level.inForce() >= WireLevel.LEAST_SHARED;
     }
 
-    /** What the operator must do, if an earlier build keeps this node out. */
+    /** What the operator must do, if this node is kept out. */
     Optional<String> doubt() {
-        return earlier.filter(_ -> !isReached()).map(WireLevel::describeEarlierPeer);
+        if (isReached()) {
+            return Optional.empty();
+        }
+        return awaitsVoters
+                ? Optional.of("this node's folder is below wire level " + WireLevel.LEAST_SHARED
+                        + ", and most of the metadata's voters are silent, so they may run an earlier build. Start them, or mend the"
+                        + " network. Only if they are gone for good, run on this node: cutline admin confirm-alone")
+                : earlier.map(WireLevel::describeEarlierPeer);
     }
 }

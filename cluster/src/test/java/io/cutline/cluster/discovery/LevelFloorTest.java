@@ -44,6 +44,16 @@ class LevelFloorTest {
         assertThat(admits(2, WAITING, WAITING)).isTrue();
     }
 
+    @Test
+    void silenceIsNoFullStopUnlessAnOperatorSaysSo() {
+        assertThat(admits(5 * SILENCE, SILENT, SILENT)).isFalse();
+        assertThat(level.inForce()).isEqualTo(7);
+        assertThat(floor.doubt().orElseThrow()).contains("confirm-alone");
+
+        floor.confirmAlone();
+        assertThat(admits(5 * SILENCE, SILENT, SILENT)).isTrue();
+    }
+
     /** As for an old disk that returns, or a node whose last upgrade was cut short. */
     @Test
     void aPeerThatHasReachedTheLevelEndsTheWait() {

@@ -160,7 +160,8 @@ public final class DocumentEndpoints {
             json.writeStartObject();
             json.writeBooleanField("more", page.deleted().size() == TOMBSTONES_IN_A_PAGE);
             if (page.shippedZonesFrom().isPresent()) {
-                json.writeNumberField("shipped_zones_from", page.shippedZonesFrom().get());
+                json.writeNumberField(
+                        "shipped_zones_from", page.shippedZonesFrom().get());
             }
             json.writeArrayFieldStart("tombstones");
             for (DeletedId deleted : page.deleted()) {

@@ -6,8 +6,6 @@ import static java.time.temporal.ChronoField.MONTH_OF_YEAR;
 import static java.time.temporal.ChronoField.YEAR;
 
 import io.cutline.core.expr.value.PinnedZones;
-import java.time.zone.ZoneRules;
-import java.util.Optional;
 import io.cutline.core.expr.value.ZoneEdition;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -21,8 +19,10 @@ import java.time.temporal.TemporalAccessor;
 import java.time.temporal.TemporalField;
 import java.time.temporal.TemporalQueries;
 import java.time.temporal.WeekFields;
+import java.time.zone.ZoneRules;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** Makes an instant of the parts that a date format has read. What it leaves out is the start of the period, in UTC. */

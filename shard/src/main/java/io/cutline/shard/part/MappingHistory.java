@@ -1,10 +1,10 @@
 package io.cutline.shard.part;
 
-import io.cutline.core.expr.value.PinnedZones;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.FieldOption;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.data.Type;
+import io.cutline.core.expr.value.PinnedZones;
 import io.cutline.core.expr.value.ZoneEdition;
 import io.cutline.core.wire.Codec;
 import java.util.Arrays;
@@ -46,7 +46,12 @@ public final class MappingHistory {
      * @param pinnedZones as {@link PinnedZones} encodes them
      */
     public record Encoded(
-            String columns, String fromSeqNos, long shippedZonesFrom, String fitting, Optional<String> pinnedZones, boolean hasCheckedDates) {
+            String columns,
+            String fromSeqNos,
+            long shippedZonesFrom,
+            String fitting,
+            Optional<String> pinnedZones,
+            boolean hasCheckedDates) {
         public static final Encoded EMPTY = new Encoded("", "");
 
         public Encoded(String columns, String fromSeqNos) {

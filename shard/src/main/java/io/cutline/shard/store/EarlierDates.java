@@ -68,6 +68,7 @@ public final class EarlierDates {
 
     /** These two are for {@link #tick} alone. */
     private final Map<LuceneShard, Work> works = new HashMap<>();
+
     private CompletableFuture<?> underWay = CompletableFuture.completedFuture(null);
 
     private static final class Work {
@@ -120,7 +121,10 @@ public final class EarlierDates {
                 .whenComplete((_, failure) -> {
                     work.dueNanos = background.nanoTime() + (failure == null ? REST : REST_AFTER_FAILURE).toNanos();
                     if (failure != null && !shard.isClosed()) {
-                        LOG.info("The earlier dates of {} will be compared later: {}", nameOf(shard), failure.toString());
+                        LOG.info(
+                                "The earlier dates of {} will be compared later: {}",
+                                nameOf(shard),
+                                failure.toString());
                     }
                 });
     }
@@ -129,7 +133,8 @@ public final class EarlierDates {
         MappingHistory history = shard.history();
         // A second pin changes nothing, but its entry brings the mapping to a shard that has just opened.
         if (history.pinnedZones().isEmpty() || !history.hasMapping()) {
-            return append(shard, List.of(new Write.PinZones(PinnedZones.ofThisJdk().encoded())));
+            return append(
+                    shard, List.of(new Write.PinZones(PinnedZones.ofThisJdk().encoded())));
         }
         try {
             List<Write> rewrites = rewritesOfDiffering(shard, work.refused);
@@ -144,7 +149,8 @@ public final class EarlierDates {
     }
 
     private CompletableFuture<List<WriteResult>> append(LuceneShard shard, List<Write> writes) {
-        return log.orElseThrow().append(shard.settings().index(), shard.settings().shard(), writes);
+        return log.orElseThrow()
+                .append(shard.settings().index(), shard.settings().shard(), writes);
     }
 
     private static void note(LuceneShard shard, List<Write> rewrites, List<WriteResult> results, Set<String> refused) {
@@ -154,17 +160,26 @@ public final class EarlierDates {
                     && code != ErrorCode.VERSION_CONFLICT
                     && code != ErrorCode.OVERLOADED) {
                 refused.add(id);
-                LOG.warn("Replicas of {} may differ on a date of [{}] until it is written again: {}", nameOf(shard), id, why);
+                LOG.warn(
+                        "Replicas of {} may differ on a date of [{}] until it is written again: {}",
+                        nameOf(shard),
+                        id,
+                        why);
             }
         }
-        long written = results.stream().filter(WriteResult.Applied.class::isInstance).count();
+        long written =
+                results.stream().filter(WriteResult.Applied.class::isInstance).count();
         if (written > 0) {
-            LOG.info("Wrote {} documents of {} again, whose dates went by other time zone rules", written, nameOf(shard));
+            LOG.info(
+                    "Wrote {} documents of {} again, whose dates went by other time zone rules",
+                    written,
+                    nameOf(shard));
         }
     }
 
     private static String nameOf(LuceneShard shard) {
-        return "shard " + shard.settings().shard() + " of index " + shard.settings().index();
+        return "shard " + shard.settings().shard() + " of index "
+                + shard.settings().index();
     }
 
     /** Each keeps its document's source and version, and fails if that has changed meanwhile. None only if none differs. */
@@ -176,15 +191,16 @@ public final class EarlierDates {
         try (reader) {
             for (Mapping.Field field : shard.history().mapping().fields()) {
                 if (field.type().sqlType() == FieldType.DATE.sqlType()) {
-                    store.scanner(shard.settings().index(), idsThatDiffer(field)).scan(reader, -1, (rows, _) -> {
-                        for (int row = 0; row < rows.rows() && ids.size() < MOST_REWRITES_AT_ONCE; row++) {
-                            String id = (String) rows.column(0).get(row);
-                            if (!refused.contains(id)) {
-                                ids.add(id);
-                            }
-                        }
-                        return ids.size() < MOST_REWRITES_AT_ONCE;
-                    });
+                    store.scanner(shard.settings().index(), idsThatDiffer(field))
+                            .scan(reader, -1, (rows, _) -> {
+                                for (int row = 0; row < rows.rows() && ids.size() < MOST_REWRITES_AT_ONCE; row++) {
+                                    String id = (String) rows.column(0).get(row);
+                                    if (!refused.contains(id)) {
+                                        ids.add(id);
+                                    }
+                                }
+                                return ids.size() < MOST_REWRITES_AT_ONCE;
+                            });
                 }
             }
         }
@@ -210,7 +226,8 @@ public final class EarlierDates {
     }
 
     private static ScanSpec idsThatDiffer(Mapping.Field field) {
-        // An option that means nothing to a date makes a column that no row has stored and no cache has, so it is read from the sources.
+        // An option that means nothing to a date makes a column that no row has stored and no cache has, so it is read
+        // from the sources.
         Map<FieldOption, String> options = new TreeMap<>(field.options());
         options.put(FieldOption.IGNORE_ABOVE, Integer.toString(Integer.MAX_VALUE));
         Column served = field.column();

@@ -1,6 +1,5 @@
 package io.cutline.shard.store;
 
-import io.cutline.shard.part.RowZones;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.memory.Turns;
@@ -12,6 +11,7 @@ import io.cutline.shard.document.Cells;
 import io.cutline.shard.document.DocumentParser;
 import io.cutline.shard.document.Patch;
 import io.cutline.shard.part.Newest;
+import io.cutline.shard.part.RowZones;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.function.Function;

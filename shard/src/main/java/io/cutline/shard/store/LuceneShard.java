@@ -1,6 +1,5 @@
 package io.cutline.shard.store;
 
-import io.cutline.shard.part.MappingHistory;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.memory.Turns;
 import io.cutline.shard.DeletedId;
@@ -14,6 +13,7 @@ import io.cutline.shard.column.WarmSet;
 import io.cutline.shard.numbering.EpochFiles;
 import io.cutline.shard.numbering.ShardNumberings;
 import io.cutline.shard.part.LiveShard;
+import io.cutline.shard.part.MappingHistory;
 import io.cutline.shard.part.PartsReader;
 import io.cutline.shard.part.Segment;
 import java.io.IOException;

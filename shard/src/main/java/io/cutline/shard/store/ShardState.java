@@ -1,8 +1,7 @@
 package io.cutline.shard.store;
 
-import io.cutline.core.expr.value.PinnedZones;
-import io.cutline.shard.part.RowZones;
 import io.cutline.core.data.Mapping;
+import io.cutline.core.expr.value.PinnedZones;
 import io.cutline.core.expr.value.ZoneEdition;
 import io.cutline.core.memory.Turns;
 import io.cutline.shard.DeletedId;
@@ -17,6 +16,7 @@ import io.cutline.shard.part.MappingHistory;
 import io.cutline.shard.part.Memtable;
 import io.cutline.shard.part.Newest;
 import io.cutline.shard.part.Part;
+import io.cutline.shard.part.RowZones;
 import io.cutline.shard.part.Segment;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -74,7 +74,10 @@ class EarlierDatesTest {
 
         pass(20);
 
-        assertThat(logged).filteredOn(Write.Index.class::isInstance).map(Write::id).containsExactly("paris", "stops");
+        assertThat(logged)
+                .filteredOn(Write.Index.class::isInstance)
+                .map(Write::id)
+                .containsExactly("paris", "stops");
         for (int replica = 0; replica < 2; replica++) {
             assertThat(rows(replica, AT)).containsExactlyInAnyOrderElementsOf(before);
             assertThat(rows(replica, OF_STOPS)).contains(List.of("stops", IN_PARIS));
@@ -111,8 +114,8 @@ class EarlierDatesTest {
         byte[] later = json("{'at': '2024-07-01T11:00Z'}");
         replicas.get(1).store.earlierDates().logThrough((_, _, writes) -> {
             if (writes.getFirst() instanceof Write.Index) {
-                append(List.of(new Write.Index(
-                        "paris", later, Optional.empty(), Optional.of(new Write.External(7, true)))));
+                append(List.of(
+                        new Write.Index("paris", later, Optional.empty(), Optional.of(new Write.External(7, true)))));
             }
             return CompletableFuture.completedFuture(append(writes));
         });

@@ -99,7 +99,8 @@ final class BackupAttempt {
             return DateColumns.NONE;
         }
         Map<String, List<String>> dates = new TreeMap<>();
-        for (String nested : Stream.concat(Stream.of(""), nestedFieldsOf(index).stream()).toList()) {
+        for (String nested :
+                Stream.concat(Stream.of(""), nestedFieldsOf(index).stream()).toList()) {
             String prefix = nested.isEmpty() ? "" : nested + ".";
             List<String> own = fieldsOf(nested.isEmpty() ? name : name + "." + nested, prefix, index).stream()
                     .filter(field -> index.types().get(field).startsWith("date"))
@@ -155,7 +156,11 @@ final class BackupAttempt {
 
     /** @param columns as they were before the cut. A restore maps those that have come since after the documents */
     private Manifest.Index entry(
-            String name, RemoteIndex.Description index, CutReader.Columns columns, JsonNode aliases, CutReader.Contents contents)
+            String name,
+            RemoteIndex.Description index,
+            CutReader.Columns columns,
+            JsonNode aliases,
+            CutReader.Contents contents)
             throws SQLException {
         List<String> own = columns.fields();
         List<String> nested = new ArrayList<>();

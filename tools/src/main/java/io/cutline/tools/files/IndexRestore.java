@@ -40,9 +40,10 @@ record IndexRestore(Manifest.Index index, BackupFolder folder, Router router, Cu
                 .get(index.name());
         requireEqual(found.documents(), sent.withoutWidths);
         if (!found.dates().equals(dates.values())) {
-            throw new IllegalStateException(index.name()
-                    + " has the backup's documents, but reads some of their dates as other instants. Delete it."
-                    + " Restore it on the JDK of the backup's cluster, or take a new backup there after finish-upgrade, or a snapshot");
+            throw new IllegalStateException(
+                    index.name()
+                            + " has the backup's documents, but reads some of their dates as other instants. Delete it."
+                            + " Restore it on the JDK of the backup's cluster, or take a new backup there after finish-upgrade, or a snapshot");
         }
         System.out.printf(
                 "%s: %,d documents, equal to the backup%s%n",

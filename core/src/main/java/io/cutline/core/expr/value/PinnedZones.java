@@ -48,8 +48,8 @@ public final class PinnedZones {
         this.text = text;
         text.lines()
                 .map(line -> line.split(" ", 3))
-                .forEach(words ->
-                        ownRules.put(words[0], words[1].equals("=") ? shipped(words[2]).orElseThrow() : read(words[2])));
+                .forEach(words -> ownRules.put(
+                        words[0], words[1].equals("=") ? shipped(words[2]).orElseThrow() : read(words[2])));
     }
 
     public static PinnedZones decode(String text) {
@@ -67,7 +67,9 @@ public final class PinnedZones {
         Map<String, String> ofShipped = new HashMap<>();
         for (String region : ZoneId.getAvailableZoneIds().stream().sorted().toList()) {
             if (!region.startsWith(ShippedZoneRules.PREFIX)) {
-                ofJdk.put(region, written(others.getOrDefault(region, ZoneId.of(region).getRules())));
+                ofJdk.put(
+                        region,
+                        written(others.getOrDefault(region, ZoneId.of(region).getRules())));
                 shipped(region).map(PinnedZones::written).ifPresent(rules -> {
                     ofShipped.put(region, rules);
                     shippedByRules.putIfAbsent(rules, region);

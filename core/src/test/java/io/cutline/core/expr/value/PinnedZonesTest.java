@@ -38,8 +38,10 @@ class PinnedZonesTest {
         PinnedZones pinned = PinnedZones.decode("Europe/Paris = Africa/Lagos\nEurope/Rome : AAEAoDg=\n");
         LocalDateTime summer = LocalDateTime.of(2024, 7, 1, 12, 0);
 
-        assertThat(pinned.rulesOf("Europe/Paris").orElseThrow().getOffset(summer)).isEqualTo(ZoneOffset.ofHours(1));
-        assertThat(pinned.rulesOf("Europe/Madrid").orElseThrow().getOffset(summer)).isEqualTo(ZoneOffset.ofHours(2));
+        assertThat(pinned.rulesOf("Europe/Paris").orElseThrow().getOffset(summer))
+                .isEqualTo(ZoneOffset.ofHours(1));
+        assertThat(pinned.rulesOf("Europe/Madrid").orElseThrow().getOffset(summer))
+                .isEqualTo(ZoneOffset.ofHours(2));
         assertThat(pinned.rulesOf("Europe/Rome").orElseThrow().nextTransition(Instant.MIN))
                 .hasToString("Transition[Gap at 1970-01-01T00:00Z to +01:00]");
     }
