@@ -146,6 +146,7 @@ Every entry is listed below by subject, with the earlier or more basic ones firs
 - [Reading format 4, and stamping it](format-5.md)
 - [Rolling upgrades](rolling-upgrade.md). *Replaced by the next.*
 - [Wire levels that the encoder keeps](wire-levels.md)
+- [No cluster below wire level 8](one-path-for-peers.md)
 
 ## SQL and its clients
 

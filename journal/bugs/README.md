@@ -314,7 +314,8 @@ Every wait has an end, and a query keeps its cut while it waits.
 - 254: [Small updates ended a held cut beside large documents](254-small-updates-end-a-held-cut.md)
 - 255: [`HalfChangedTest` lost its leader on overloaded cores](255-half-changed-test-loses-its-leader.md)
 - 256: [A backup of an earlier node was restored with other numbers](256-backup-of-an-earlier-node.md)
-- 257: [A restore moved dates that were written before `finish-upgrade` (open)](257-restore-moves-earlier-dates.md)
+- 257: [A restore moved dates that were written below wire level 8](257-restore-moves-earlier-dates.md)
+- 356: [Replicas read earlier dates each by its own JDK](356-earlier-dates-differ-by-jdk.md)
 - 258: [Idle sessions kept their last query's rows](258-idle-sessions-keep-rows.md)
 - 259: [A snapshot took an index that `cutline restore` had half filled](259-snapshot-of-a-half-restored-index.md)
 - 260: [A bulk's write passed one that had failed under an alias](260-write-passes-one-that-failed-under-an-alias.md)
