@@ -22,6 +22,7 @@ PARTS = {
     "NoCollapseTest": 2,
     "RandomPlansTest": 2,
     "RecoverySimulationTest": 3,
+    "StoredFormatsTest": 3,
 }
 FAULT_CHECKS = {"FaultCheckTest", "CatchingPlantedBugsTest"}
 SCRIPTS_THAT_CHECK_FAULTS = {"rolling_upgrade.py"}

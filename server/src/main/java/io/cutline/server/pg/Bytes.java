@@ -52,6 +52,11 @@ final class Bytes {
             throw ErrorCode.INVALID_ENCODING.error(
                     "a value has the character U+0000, which the PostgreSQL protocol cannot carry. Select it with to_json(...), or over HTTP");
         }
+        raw(value);
+    }
+
+    /** For what is no text to the protocol, such as a step of a login, and so may hold zero bytes. */
+    void raw(String value) {
         byte[] encoded = value.getBytes(StandardCharsets.UTF_8);
         int at = claim(encoded.length);
         System.arraycopy(encoded, 0, array, at, encoded.length);

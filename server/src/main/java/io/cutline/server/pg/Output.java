@@ -69,7 +69,7 @@ final class Output {
     void authentication(int step, String data) {
         begin('R');
         bytes.int32(step);
-        bytes.text(data);
+        bytes.raw(data);
         end();
         flush();
     }

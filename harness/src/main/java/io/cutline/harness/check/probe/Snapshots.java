@@ -140,7 +140,7 @@ final class Snapshots implements Runnable {
     }
 
     private void delete(String path) {
-        until(() -> send("DELETE", path, ""), reply -> reply.ok() || reply.status() == NOT_FOUND);
+        until(() -> send("DELETE", path + "?purge", ""), reply -> reply.ok() || reply.status() == NOT_FOUND);
     }
 
     private Response until(Supplier<Response> request, Predicate<Response> isFinal) {
