@@ -20,10 +20,11 @@ Every entry is listed below by subject, with the earlier or more basic ones firs
 
 ## The cut and its readers
 
-- [The cut](cut.md). *Partly reversed: the hold is capped in [slow-nodes](slow-nodes.md).*
+- [The cut](cut.md). *Partly reversed: brackets and the hold gave way to [gates](gates.md).*
+- [Gates: a cut that rests on no clock](gates.md)
 - [Readers as of a number](readers-as-of-a-number.md)
 - [A second clock](second-clock.md)
-- [One message a cut on each edge](one-beat-a-cut.md)
+- [One message a cut on each edge](one-beat-a-cut.md). *Partly reversed: with [gates](gates.md) a cut takes two.*
 - [Several queries at one cut, and a cut by its id](cuts-by-id.md)
 - [Named cuts](named-cuts.md)
 - [An alias is resolved as of the cut](aliases-at-the-cut.md)

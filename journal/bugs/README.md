@@ -333,7 +333,9 @@ Every wait has an end, and a query keeps its cut while it waits.
 - 272: [One write that failed under an alias got the rest of a large bulk refused](272-failed-alias-fails-the-rest-of-a-bulk.md)
 - 273: [A cursor's second run listed a later catalog](273-second-run-reads-a-later-catalog.md)
 - 274: [A second run still listed later indices through `cutline.cuts`](274-second-run-reads-later-cuts.md)
-- 275: [A search by a young cut's id got 409 on a sound node (open)](275-cut-id-unknown-beside-a-partition.md)
+- 275: [A search by a young cut's id got 409 on a sound node](275-cut-id-unknown-beside-a-partition.md)
+- 276: [An answer was older than `max_staleness` allowed](276-age-over-max-staleness.md)
+- 277: [A sound leader is replaced where messages queue everywhere (open)](277-takeover-by-chance.md)
 - [Buckets differed from OpenSearch's](buckets-unlike-opensearchs.md)
 - [A waiting request got 503 when a loss was accepted in its index](call-across-an-accepted-loss.md)
 - [A snapshot that was listed as failed turned into a success](failed-snapshot-turns-to-success.md)

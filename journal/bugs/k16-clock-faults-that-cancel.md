@@ -1,6 +1,7 @@
 # Two clock faults that cancel can tear a cut (K16)
 
-**Found by** the developers, by reading. **Open.** `ClockSamplesTest.expectedToFail…` shows a bracket that lacks the true reading.
+**Found by** the developers, by reading. **Fixed** by [gates](../gates.md), from wire level 9. The rest of this page is from before that.
+`GatedCutsTest.twoFaultsOfAClock…` tears cuts at level 8 and none at 9. It replaces `ClockSamplesTest`, which only showed a bracket that lacked the true reading.
 
 **Cause.** A clock that stalls and then jumps by as much gives the same probes as a sound one. So no rule on the probes can be both safe and narrower than the readings before and after the instant.
 
@@ -26,4 +27,4 @@ Real nodes shared three cores, with up to 2,000 writes a second, in one run of 2
 Today's bracket is the tightest of many probes, and this one rests on two, so each late wake-up probably costs a round. A cut needs every group's word, so at that rate few rounds would be whole among dozens of nodes.
 That was not run. It also doubles the assembler's calls, and trebles them among small nodes. It was not kept, since promise 4 gives way.
 
-**Left to try.** That design with holds that do not shrink so soon, measured on many real nodes. Having each node notice its own clock's jumps would not do: by reasoning, equal stalls on three nodes can tear a cut with no jump.
+**What seemed left to try.** That design with holds that do not shrink so soon, measured on many real nodes. Having each node notice its own clock's jumps would not do: by reasoning, equal stalls on three nodes can tear a cut with no jump.
