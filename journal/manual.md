@@ -5,9 +5,17 @@
 At 09c368c4 the manual was exact, and of little use to someone who had not chosen Cutline yet. About half of the README was rare bugs with the names of their tests, and it never said why to choose the product.
 There was no tutorial. The field's word for what the engine does, *semi-join*, stood on no page, while a dozen private words stood on many. The demo's best supplier had a name like "ianfl asfrtkpq".
 
+## Where things went
+
+The README keeps a line for each kind of open loss or wrong answer, and is about 640 words. Bugs have [their own page](../docs/known-issues.md), and the fault model moved beside [the limits](../docs/limits.md).
+Reading that page against `repro/cases.txt` showed three cases that the manual had not listed (K38, K39, K61), beside this round's.
+
+Filing some 200 bugs under rules took seven new rules. Bugs of names and cuts, of nodes that were behind, of late requests, of clocks, of copies and of two builds fitted none of the old ones.
+The filing is model-labelled, by each entry's title and first lines, and an entry that broke several rules stands under one.
+
 ## Links
 
-Nothing checked them. Today's first move of a module left 17 dead in the tree, and the archive shipped pages that linked to sources and a changelog that it did not hold.
+Nothing checked them. The move of the join index to its own module left 17 dead in the tree, and the archive shipped pages that linked to sources and a changelog that it did not hold.
 
 | for the archive's links to sources | |
 | --- | --- |

@@ -205,7 +205,7 @@ All four runs broke P4, P6 and O18, and had old cuts before the kill. **The new 
 
 Every node was its own process, under load. `promise_check.py` really loses packets and unsynced writes. **No run found a lost write, a wrong answer or a torn cut.**
 Each cluster shared its cores with its clients, on a busy machine, so results that are only about time may be the machine's. A promise with a bug in the README's
-[known issues](../docs/limits.md#known-issues) is broken, whatever these runs showed.
+[known issues](../docs/known-issues.md) is broken, whatever these runs showed.
 
 | id | result |
 | --- | --- |
@@ -263,7 +263,7 @@ These are the statements of f5f98ea. The stronger one stays the promise.
 Every node was its own process, under load. `promise_check.py` really loses packets and unsynced writes. The machine was shared, so **results that are only about time may be the machine's**.
 No run has found a lost write, a wrong answer or a torn cut.
 
-"Held" means in the last runs that exercised the promise. **A promise with a bug in the README's [known issues](../docs/limits.md#known-issues) is broken, whatever these runs showed.**
+"Held" means in the last runs that exercised the promise. **A promise with a bug in the README's [known issues](../docs/known-issues.md) is broken, whatever these runs showed.**
 The last column names those bugs. The runs stage few of them, and test no fix that came after their commit.
 
 | id | latest result | on | known issues |

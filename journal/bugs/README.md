@@ -1,7 +1,7 @@
 # Bugs, by the rule that each broke
 
-Each entry says how a bug showed, its cause, the fix, its test and its cost. Those with numbers were found by checks of f5f98ea and, from 101 on, of fd08bf64, or while fixing their findings,
-and `repro/run_all` takes those numbers. The ones that are still open are among the [known issues](../../docs/limits.md#known-issues).
+Each entry says how a bug showed, its cause, the fix, its test and its cost. Those with numbers were found by checks of f5f98ea and, from 101 on, of fd08bf64 and later builds, or while fixing their findings,
+and `repro/run_all` takes those numbers. The ones that are still open are among the [known issues](../../docs/known-issues.md).
 
 Three entries look across many of them: [what deletes data](../what-deletes-data.md), [the refused work](../refused-work.md) and [what the fixes cost](../what-the-fixes-cost.md).
 
@@ -14,12 +14,27 @@ Data is deleted only on positive evidence. A missing entry, a failed read or a s
 - 5: [One flipped byte dropped every later write](05-flaw-in-the-last-log-file.md). *Its rest is closed in [known-losses](../known-losses.md).*
 - 8b: [An accepted loss allowed writes to one disk for good](08b-one-disk-after-an-accepted-loss.md)
 - 8e: [A new log file under an old name was not synced into its folder](08e-unsynced-name.md)
+- 123: [A late message ended a move, and the only replica was dropped](123-late-settle.md)
+- 126: [Deleting one snapshot freed the files of the others](126-empty-listing.md)
+- 127: [Beside a drain, a new index acknowledged writes on one disk](127-drain-and-one-disk.md)
+- 131: [One bad byte in a single node's metadata ended the cluster](131-flaw-in-only-metadata.md)
+- 134: [Salvage dropped sound segments and logged writes](134-salvage-drops-sound-writes.md)
+- 135: [The only copies of some writes were deleted](135-given-up-replicas-deleted.md)
+- 136: [A restored replica passed for empty](136-restored-replica-passes-for-empty.md)
+- 139: [A folder's failed sync was taken for success](139-failed-sync-of-a-folder.md)
+- 186: [Salvage dropped conditional writes to sound documents](186-salvage-miscounts.md)
+- 206: [`import` deleted documents whose upserts had been confirmed](206-import-takes-back-acknowledged-upserts.md)
+- 211: [`import` deleted documents that it never wrote](211-import-deletes-what-it-never-wrote.md)
+- 226: [A commit after a failed flush doubled rows, and other leads on lost data](226-leads-on-lost-data.md)
+- 233: [A deletion of snapshots took those that it excluded](233-snapshot-deletion-ignores-exclusion.md)
 - [Metadata that had lost entries made nodes delete the only copies](forgotten-replicas.md)
 - [An empty group took the place of one whose start the metadata had forgotten](forgotten-start.md)
 - [A growing cluster forgot an index that had three replicas](metadata-on-one-disk.md)
 - [A node that missed one survey looked drained](paused-node-looks-drained.md)
 - [A leader's rotten file destroyed its follower's sound state](rotten-snapshot.md)
 - [One lost disk could lose writes while two voters became three](third-voter-unheard-of.md)
+- N2: [One stale "no such file" during a sweep destroyed a snapshot](n2-stale-name-destroys-a-snapshot.md)
+- [A named cut that the metadata had forgotten did not protect its index](forgotten-cut-does-not-protect.md)
 
 ## A replica that is in doubt has no voice
 
@@ -29,9 +44,14 @@ A node may return with an old disk, an empty one or a twin. It votes and answers
 - 4: [A sole seed with an old disk acknowledged writes that were lost](04-sole-seed.md)
 - 8d: [`init` could found a second cluster](08d-second-cluster.md)
 - 35: [A refused twin left the real node unreachable](35-twin-steals-address.md)
+- 128: [A replaced process at the same address went on acknowledging writes](128-two-processes-at-one-address.md)
+- 132: [An unreadable sector was never taken for damage](132-unreadable-sector.md)
+- 171: [A single node that grew at a new address closed its indices](171-growing-at-a-new-address.md)
+- 190: [An unreadable `raft-meta` was not taken for damage](190-unreadable-vote.md)
 - [A former voter could become a second leader](former-voter-elected.md)
 - [A wiped replica was told by a snapshot that it was the only voter](snapshot-says-alone.md)
 - [A node that was paused answered without a field that had been added](woken-node-misses-field.md)
+- [A mark that could not be looked up passed for a blank's (296)](../replica-life.md)
 
 ## A loss is never silent
 
@@ -41,7 +61,13 @@ What is known to be lost stops the index, and its numbers and names are not used
 - 10: [New writes hid a loss, and cached queries went on counting the lost rows](10-lost-numbers-used-again.md)
 - 11: [A field that the metadata forgot read as garbage when it was added again](11-forgotten-field.md)
 - 15a: [Two accepted losses of the metadata gave the same cut ids](15a-two-losses-of-metadata.md)
+- 200: [After a salvage, a stale `if_seq_no` won](200-salvage-reuses-numbers.md)
+- 224: [After `rejoin`, rebuilt groups stayed red and health named no command](224-rejoin-leaves-groups-red.md)
+- 265: [Health explained neither a drain that cannot end nor a wait for seeds](265-health-while-shrinking.md)
+- 268: [Salvage was silent about a damaged log entry](268-salvage-silent-about-its-log.md)
 - [`accept-metadata-loss` can bring back a deleted user](metadata-loss-brings-back-user.md)
+- N5: [`salvage` exited with 0 after passing over damage](n5-salvage-exits-with-0.md)
+- [Witnesses forgot what old disks then lost (367, 368)](367-witnesses-forget.md)
 
 ## A node that is cut off stops before anyone acts without it
 
@@ -52,24 +78,115 @@ Every right is a lease, and every override waits that lease out.
 - 17: [A deleted user, or an old password, kept its rights in a request that it had begun](17-held-requests.md)
 - 18: [A deleted user read and wrote on a cut-off node, with no time limit](18-users-on-a-cut-off-node.md)
 - 37: [Accepting the metadata's loss could half succeed](37-metadata-loss-half-accepted.md)
+- 137: [Two changes of history at once ended or split the cluster](137-two-changes-of-history-at-once.md)
+- 182: [A user who is made again keeps the old password on a cut-off node](182-remade-user.md)
+- 218: [A deleted user's connection kept its rights on a cut-off node](218-cut-off-node-goes-by-old-users.md)
+- 248: [A deletion through an alias, and a cursor on the catalog, outlasted a `REVOKE`](248-work-outlasts-a-revoke.md)
 - [Voters that `accept-metadata-loss` gave up acknowledge changes that are then undone](given-up-metadata-voters.md)
 - [An override that was paused dropped writes that came after it](late-force.md)
 - [A node that was given up woke and acknowledged writes](loss-notices.md)
+- [A newcomer ended a deletion for a forgotten node of its name](forgotten-node-during-a-deletion.md)
+- [`accept-metadata-loss` split a cluster whose majority was only cut off (K10)](k10-override-beside-a-majority.md)
+- [Cut-off nodes admitted a deleted user on the word of a group that had gone (K30)](k30-former-groups-vouch.md)
+
+## A request that has failed never takes effect after a later one
+
+That goes for one whose client has hung up too, and for changes to the metadata.
+
+- 121: [A request that had failed was applied over later ones](121-late-requests.md)
+- 122: [A deletion that its client gave up removed the next index of that name](122-abandoned-delete.md)
+- 189: [Requests whose client had hung up undid later ones](189-abandoned-requests.md)
+- 193: [A write that got 503 took effect after a later read](193-failed-write-after-a-read.md)
+- 201: [An abandoned `DELETE` deleted the next snapshot of that name](201-abandoned-delete-of-a-snapshot.md)
+- 237: [Later writes passed an update that got 429](237-refused-update-is-passed.md)
+- 260: [A bulk's write passed one that had failed under an alias](260-write-passes-one-that-failed-under-an-alias.md)
+- 267: [A large write whose client had hung up waited for room, and undid a later one](267-abandoned-write-at-the-gate.md)
+- 269: [A leader logged writes out of the order in which they came](269-writes-logged-out-of-order.md)
+- 286: [A bulk that brought a new field forgot its client](286-bulk-with-a-new-field-forgets-its-client.md)
+- [A resent change to the metadata was applied again after 4,096 others](metadata-change-applied-twice.md)
+
+## No order of events rests on a clock
+
+Any clock may jump or stop, the monotonic one too.
+
+- 138: [Steps of a wall clock ended tombstones early](138-clock-steps-end-tombstones.md)
+- 231: [After a jump of its sender's clock, a failed write replaced a later one](231-clock-jump-keeps-a-failed-write-alive.md)
+- 232: [An old named cut was said to be 1 ms old](232-named-cut-looks-fresh.md)
+- 239: [A jump of one clock ended the wait for other nodes' leases](239-clock-jump-ends-leases.md)
+- 240: [A jump of one clock ended recent cuts on the other nodes](240-one-clock-ends-recent-cuts.md)
+- 252: [A leader whose clock had stood still took a failed write](252-suspended-leader-takes-a-failed-write.md)
+- 253: [A deposed leader whose clock had stood still granted leases](253-suspended-leader-grants-leases.md)
+- 261: [A leader's time could run backwards](261-leader-time-ran-backwards.md)
+- 276: [An answer was older than `max_staleness` allowed](276-age-over-max-staleness.md)
+- [Two clock faults that cancel can tear a cut (K16)](k16-clock-faults-that-cancel.md)
+
+## A read has one cut, and a name means what it meant then
+
+Every page, retry and second run reads the same numbers, the same indices and the same fields.
+
+- 103: [A node with a new cut and an old mapping deleted what it should have spared](103-cut-ahead-of-its-mapping.md)
+- 108: [Pages at one cut lost the hits of an index](108-pages-lose-an-index.md)
+- 109: [A cursor gave the rows of a later cut](109-cursor-at-a-later-cut.md)
+- 110: [A name had two meanings in one transaction, or at one named cut](110-name-with-two-meanings.md)
+- 181: [A page gets 409 at the id of a cut with two names](181-two-names-of-one-cut.md)
+- 184: [Names meant other indices at a named cut (184, 185)](184-names-at-a-named-cut.md)
+- 195: [Pages lost an index that their node had never seen](195-names-in-a-gap.md)
+- 198: [A restarted node refuses a pattern at an earlier cut](198-restarted-node-refuses-a-pattern.md)
+- 199: [A new assembler's first cuts refused aliases](199-first-cuts-of-an-assembler.md)
+- 202: [Naming a recent cut gave a pattern fewer hits at it](202-naming-a-recent-cut.md)
+- 203: [After a restart, the id of a named cut was refused](203-id-of-a-named-cut.md)
+- 214: [A statement changed its meaning within `REPEATABLE READ`](214-fields-and-views-in-a-transaction.md)
+- 216: [A transaction from before an accepted loss cost later ones their cut](216-void-cut-hides-later-leases.md)
+- 273: [A cursor's second run listed a later catalog](273-second-run-reads-a-later-catalog.md)
+- 274: [A second run still listed later indices through `cutline.cuts`](274-second-run-reads-later-cuts.md)
+
+## A node that may be behind asks before it describes or denies
+
+What one node has acknowledged holds on all, even on one that has just woken.
+
+- 112: [A woken node answered 404 for a name that exists](112-woken-node-says-404.md)
+- 183: [A woken node mapped a new index's field by the deleted index's rules](183-fields-for-a-deleted-index.md)
+- 194: [`_count` and `GET` of an alias missed an acknowledged document](194-alias-misses-a-new-index.md)
+- 196: [The SQL catalog lacked an acknowledged index](196-catalog-lacks-an-index.md)
+- 196: [`_count` without a query missed acknowledged writes](196-count-misses-writes.md)
+- 217: [A woken node typed a new field by the old dynamic templates](217-fields-typed-by-old-templates.md)
+- 220: [A node that was just cut off denied what others had acknowledged (220, rest of K23)](220-old-descriptions.md)
+- 250: [A node that had been paused refused a restored index](250-woken-node-misses-the-end-of-a-restore.md)
+- [A node without a lease named a deleted index (rest of K23)](k23-names-without-a-lease.md)
 
 ## An answer is PostgreSQL's, or an error
 
-A rewrite may change the cost of a query, but not its rows, its types or its errors.
+A rewrite may change the cost of a query, but not its rows, its types or its errors. A search's answer is likewise OpenSearch's.
 
 - 9: [Two copies of one input disagreed](09-copies-that-disagree.md)
 - 13: [SQL that differed from PostgreSQL in silence](13-sql-differs-from-postgres.md)
 - 14: [Guarded subqueries failed for rows that never reached them](14-guarded-subqueries.md), and [a second run in place of more guards](../second-runs.md)
 - 50: [The index out of bounds in a divided join](50-divided-join.md)
+- 101: [A large join repeated or lost rows](101-drained-inner-scan.md)
+- 102: [A join with LIMIT gave rows twice](102-second-try-repeats-rows.md)
+- 104: ["Delete March in New York" deleted February](104-months-without-a-zone.md)
+- 105: [A subquery read an inner field for an outer table's column](105-field-captures-outer-column.md)
+- 106: [Searches matched what OpenSearch spares](106-searches-that-meant-something-else.md)
+- 111: [A sorted input lost its order](111-sorted-input.md)
+- 113: [A histogram in CET had no summer time](113-histogram-in-cet.md)
+- 161: [Listed SQL failed, or did not end](161-listed-sql-fails.md)
+- 205: [Some open recursions ran until the timeout](205-open-recursions.md)
+- 215: [Leads on wrong answers in SQL and searches](215-leads-on-wrong-answers.md)
+- 230: [Dates with a zone's name were stored as other instants](230-zone-names-shift-dates.md)
+- 238: [`IN` with a real in its list rounded the column](238-list-of-reals.md)
+- 243: [asyncpg read values under the wrong columns when an alias moved](243-asyncpg-reads-the-wrong-columns.md)
 - [An aggregate over a `WITH` query was taken for an outer query's](aggregate-over-with-query.md)
 - [`= ANY (ARRAY[…])` was typed like `IN`](array-typed-like-a-list.md)
 - [`count(j.*)` over a join with an alias was short](count-of-an-aliased-join.md)
 - [A `real` or `char(n)` parameter was taken for a double or a text](declared-parameters.md)
 - [An object that was joined to text gave its number](object-names-in-text.md)
 - [A subquery in a list after `IN` had no say in the list's type](subquery-in-a-list.md)
+- [Buckets differed from OpenSearch's](buckets-unlike-opensearchs.md)
+- [A new field kept a statement from its second run (part of K59)](k59-new-field-stops-a-second-run.md)
+- [`n::oid` and `n::regtype` were one key of `GROUP BY` (rest of K20)](k20-casts-to-objects-as-keys.md)
+- [Text with a zero byte was sent as it is (N12)](n12-zero-byte-in-text.md)
+- [A prepared statement's literals moved with the session's zone](316-prepared-literals-move.md)
+- [A late field turned values into NULL (N3)](../late-fields.md#values-that-do-not-fit-n3)
 
 ## A request is honoured whole, or refused
 
@@ -80,10 +197,63 @@ Nothing is dropped or guessed, and what the manual supports works.
 - 12: [Parts of a request were dropped in silence](12-request-parts-dropped.md)
 - 15c: [`refresh=wait_for` gave up in silence](15c-refresh-gives-up-in-silence.md)
 - 48: [Supported requests failed](48-supported-requests-fail.md)
+- 107: [Layered templates lost their `dynamic_templates`](107-layered-dynamic-templates.md)
+- 114: [Settings were taken and ignored, and rare statements differed](114-settings-taken-and-ignored.md)
+- 130: [`load` doubled, dropped or changed rows, and exited with 0](130-load-doubles-drops-or-changes-rows.md)
+- 161: [One unmapped field failed a whole `_msearch`](161-one-search-fails-all.md)
+- 173: [OpenSearch's high-level client was refused](173-high-level-client.md)
+- 197: [Two legacy templates refused every write to a new index](197-legacy-rules-of-one-name.md)
+- 209: [`load` counted totals, doubled wide rows and dropped digits](209-load-still-doubles-or-rounds.md)
+- 234: [A pattern was taken for a name that nothing has](234-patterns-taken-for-missing-names.md)
+- 235: [Kafka Connect's sink died on a new topic, if it had several tasks](235-second-sink-task-dies.md)
+- 236: [The first rollover of an alias ended Kafka Connect's sink](236-rollover-ends-the-sink.md)
+- 244: [After a new field, postgres.js failed `SELECT *` for good](244-postgres-js-fails-for-good.md)
+- 308 to 310: [Commands that succeeded without doing what was asked](308-commands-that-did-not-do-it.md)
 - [asyncpg could not connect](encoding-in-quotes.md)
 - [A new field failed the queries that were under way](field-fails-queries-under-way.md)
 - [After a new field, a JDBC connection failed `SELECT *` for good](jdbc-statement-fails-for-good.md)
 - [`cluster stop` missed the nodes of a start that was killed](killed-start.md)
+- [A waiting request got 503 when a loss was accepted in its index](call-across-an-accepted-loss.md)
+- [K57: health was red for a moment while groups moved](k57-red-in-a-hand-over.md)
+- [K60: a bulk within the stated size was refused](k60-large-bulk-is-refused.md)
+- [On busy cores, a build went on untrained](training-takes-half-a-recording.md)
+- [A REVOKE revoked nothing, and a GRANT gave nothing (N1, N14)](n1-revoke-revokes-nothing.md)
+- [A refresh succeeded though a node never confirmed its cut (N7)](n7-refresh-passes-over-a-node.md)
+- [SET over HTTP succeeded and did nothing (N8)](n8-set-over-http.md)
+- [The console ran a statement unasked, and showed rows under the wrong heading (N9, N15, N16)](n9-console-acts-or-shows-unasked.md)
+- [`load` exited with 0 and did less than the file said (N10, N11, N13)](n10-load-succeeds-with-less-than-the-file.md)
+- [Changes and waits were acknowledged and not made](317-acknowledged-and-not-made.md)
+
+## A write is refused before it is logged, or not at all
+
+Every replica applies what is logged, with the same result, and what is refused leaves no trace.
+
+- 133: [One document closed its index for good](133-one-document-closes-its-index.md)
+- 187: [Salvage replayed the log by today's mapping](187-salvage-by-a-later-mapping.md)
+- 251: [Values that were not written, or not yet, gave dynamic fields their types](251-unwritten-values-type-fields.md)
+
+## A copy is whole, or says that it is not
+
+A snapshot, backup, restore or import outlasts passing faults, and nobody reads its index before it is filled.
+
+- 124: [A backup could not be restored if a nested field had `dynamic`](124-backup-of-nested-rule.md)
+- 125: [A backup's mapping was older than its cut](125-backup-older-than-its-cut.md)
+- 129: [`import` skipped documents of a shrunk index, and brought back deleted ones](129-import-skips-or-revives-documents.md)
+- 140: [Snapshots and backups lost views, the order of columns, digits and line breaks](140-copies-lose-views-and-details.md)
+- 158: [A restore failed for good, or hung, after passing faults](158-restore-fails-after-passing-faults.md)
+- 210: [A pattern passed over an index that was being restored](210-pattern-passes-over-a-restore.md)
+- 212: [Two restores took one alias, and a deletion took a restore's files](212-restores-race-their-rivals.md)
+- 213: [`restore` went by its index's name](213-restore-goes-by-name.md)
+- 241: [Two brief outages failed the restore of an index that had only waited](241-waiting-index-fails-its-restore.md)
+- 246: [Beside writers, `import` exited with 0 though the copy was wrong](246-import-succeeds-with-a-wrong-copy.md)
+- 249: [One reply of S3 that was cut short failed a snapshot or its deletion](249-cut-reply-of-s3-is-not-retried.md)
+- 259: [A snapshot took an index that `cutline restore` had half filled](259-snapshot-of-a-half-restored-index.md)
+- 264: [A restore dropped a view over an alias in silence](264-view-over-a-taken-alias.md)
+- 306, 307: [`adopt` took other replicas for the deleted index](../adopt.md#two-holes-in-the-first-proof)
+- [A snapshot that was listed as failed turned into a success](failed-snapshot-turns-to-success.md)
+- [The half-filled index of a failed restore answered queries](half-restored-index-answers.md)
+- [A snapshot was a success, and could not be restored](snapshot-rests-on-a-damaged-piece.md)
+- [`import`, `backup` and `restore` left something out, and succeeded (N4, N6)](n4-copies-that-lack-something-succeed.md)
 
 ## Memory is charged before it is taken
 
@@ -97,12 +267,23 @@ Whatever a client can make large or many is charged to the memory pool.
 - 30: [What a connection kept was charged to nothing](30-what-a-connection-keeps.md)
 - 31: [A memtable counted its index of terms again at every write](31-memtable-counted-its-index-again.md)
 - 32: [Some memory was charged to nothing](32-memory-charged-to-nothing.md)
+- 151: [A filter on a nested field ended nodes, and again at every start](151-nested-rows-end-nodes.md)
+- 152: [One `_mget`, or two filtered `GET`s, ended a node](152-source-filters-end-a-node.md)
+- 153: [Thirty empty indices ended nodes, and again at every start](153-large-mappings.md)
+- 245: [Small log entries slowly fill the heap](245-small-entries-fill-the-heap.md)
+- 254: [Small updates ended a held cut beside large documents](254-small-updates-end-a-held-cut.md)
+- 258: [Idle sessions kept their last query's rows](258-idle-sessions-keep-rows.md)
+- 262: [One lost shard made other indices keep all their superseded rows](262-lost-shard-makes-others-keep-everything.md)
+- 270: [A lost shard made the others of its index keep all their superseded rows](270-lost-shard-makes-its-siblings-keep-everything.md)
+- 400: [After a reload by alias, the old join index kept its memory for good](400-deleted-origin-keeps-its-join-index.md)
 - [A wide mapping in many shards ended a node](fields-of-many-shards.md)
 - [A flood of reads of a middling document ended its leader](narrow-reads.md)
 - [Plans, explanations and errors were far larger than their statements](plans-larger-than-statements.md)
 - [Many reads of one wide document ended nodes](reads-of-a-wide-document.md)
 - [A query could be refused memory while idle cursors still held it](room-taken-by-a-rival.md)
 - [A join on many keys ended its node](wide-self-join.md)
+- [K26 and K33: what sessions keep could leave queries no memory](k26-statements-fill-the-memory.md)
+- [A held cut was lost in restarts, or ended its node](k65-held-cuts.md)
 
 ## Work can be stopped, and overload is refused at the door
 
@@ -116,14 +297,31 @@ No statement, flood or cold node may cost other clients their answers.
 - 44: [Cold nodes refuse, or begin late, a load that they bore before](44-cold-nodes.md)
 - 50: [Replicas that were all overloaded failed queries as if they were lost](50-overloaded-replicas.md)
 - 59: [Near capacity, a returning node gets other nodes' queries refused](59-returning-node-near-capacity.md)
+- 154: [All values of two bytes had one hash](154-two-byte-values.md)
+- 159: [Searches escaped their timeouts and their role's limits](159-searches-escape-limits.md)
+- 208: [`_delete_by_query` outlasted its timeout](208-sweep-outlasts-its-timeout.md)
+- 227: [Refusing a new index with thousands of aliases took quadratic time](227-aliases-of-a-new-index.md)
+- 242: [A bulk that got 429 as a whole ended Flink's job](242-whole-429-ends-sinks.md)
 - [One large document stalled its group](one-large-document-stalls-its-group.md)
 - [A client that read steadily lost its reply](steady-reader-dropped.md)
+- [K31, K32 and K35: joins by text keys did not end, and got other queries refused](k31-joins-by-text.md)
+- [K34: joins timed out while their join index was being built](k34-joins-wait-for-their-index.md)
+- [K36: among 1,000 nodes, metadata voters of one core collapsed](k36-small-voters-of-a-crowd.md)
+- [Some joins tried every pair of rows (K41)](k41-joins-try-every-pair.md)
+- [K46: nodes that are starved of CPU get old cuts](k46-starved-nodes.md)
+- [K48: a flood of heavy queries on fresh nodes got no answer](k48-flood-on-fresh-nodes.md)
+- [K54: the loss of a zone gets joins refused](k54-lost-zone.md)
+- [K55: a restarted node kept its ports shut for up to 140 s](k55-ports-shut-for-140-s.md)
 
-## A client that has not logged in costs little and learns nothing
+## A client costs little, and learns nothing, beyond its rights
 
 - 16: [A client with no password ended a secured node](16-strangers-requests.md)
 - 19: [Strangers stalled cuts, and could hold every connection](19-strangers-connections.md)
 - 21: [Small leaks of a secured cluster](21-small-leaks.md)
+- 160: [Names and queries leaked, and the audit log had gaps](160-leaks-and-audit.md)
+- [Any user could push changes out of the audit log, and a full disk lost them](k27-audit-log-loses-changes.md)
+- [A stranger's wrong passwords held up first logins](k28-guesses-hold-up-logins.md)
+- [K29: secrets lie in clear, and a node's key cannot be revoked](k29-secrets-in-clear.md)
 
 ## A change of voters or addresses keeps a majority
 
@@ -133,17 +331,24 @@ One more failure at any step of a change must leave the group able to elect a le
 - 34: [Removing a voter cost the metadata its majority](34-metadata-loses-its-majority.md)
 - 36: [A group could not change its voters again in that term](36-voters-never-change-again.md)
 - 38: [Voters that all restarted at new addresses never elected a leader](38-new-addresses.md)
+- [A few faults during a change of voters left a group with no leader](k37-no-leader-in-a-change-of-voters.md)
+- [Stalls and errors that were seen once](k38-k39-k58-seen-once.md)
 
 ## One bad disk holds up only itself
 
 - 40: [One node's bad disk stopped cuts and writes](40-bad-disk.md)
 - 52: [A report failed a replica whose Ratis was closing itself](52-report-while-ratis-closes.md)
+- 225: [Rebuilds waited unexplained, or overfilled a node](225-rebuilds-that-wait.md)
 - [A brief disk error left a replica closed for good](disk-error-wedges-replica.md)
 - [One failed deletion of a log file left an index red](gap-among-spare-log-files.md)
 - [A new index waited for a node whose disk hung](index-waits-for-hung-disk.md)
 - [Cuts aged beside a disk with passing errors](passing-disk-errors.md)
 - [A node whose disk hung took over 15 s to stop](slow-stop-on-hung-disk.md)
 - [One node's stalled log stopped all SQL](stalled-log.md)
+- [A disk that hung on being asked for its free space stalled a thread that takes writes](free-space-hangs.md)
+- [Replicas went to full disks, and stayed where they kept failing](k61-replicas-on-bad-disks.md)
+- [Passing errors on every disk aged cuts by 20 s](k64-errors-on-every-disk.md)
+- [An only replica stayed in trouble after a passing read error](only-replica-stays-yellow.md)
 
 ## One bad link or relay is gone round
 
@@ -158,7 +363,13 @@ One more failure at any step of a change must leave the group able to elect a le
 - 56: [A write that took long to send was never acknowledged](56-large-relayed-write.md)
 - 57: [A node forgot its way round a broken link](57-way-round-forgotten.md)
 - 58: [Waiting for a refresh skipped the nodes below a relay that had just died](58-refresh-skips-a-dead-relays-nodes.md)
+- 222: [An export never left a node whose link had narrowed](222-export-waits-for-a-narrow-link.md)
+- 229: [A task whose siblings had no room was never hedged](229-siblings-without-room.md)
+- 271: [Over very slow links, the metadata took no change](271-slow-metadata-leader-is-never-found.md)
+- 275: [A search by a young cut's id got 409 on a sound node](275-cut-id-unknown-beside-a-partition.md)
 - [Busy nodes kept losing their way round a broken link](silent-link.md)
+- [K49: a node refused bulks after its partition had ended](k49-refused-after-a-partition.md)
+- [K56 and bug 228: a query of a lost shard failed late through relays, and never among small nodes](k56-lost-shard-through-relays.md)
 
 ## One slow node or index holds up nobody else
 
@@ -169,6 +380,16 @@ Every wait has an end, and a query keeps its cut while it waits.
 - 49: [1,000 processes never opened an index of 480 groups](49-large-index-never-opened.md)
 - 50: [Failures that the journal admitted, and nobody had staged](50-admitted-limits.md)
 - 50: [A query that had begun to stream failed if its own node was paused](50-paused-streaming-query.md)
+- 155: [One index's flush, aliases or refused documents stopped others' work](155-one-index-stops-others.md)
+- 156: [A red index kept sound ones from being rebuilt or drained](156-red-index-stops-repairs.md)
+- 157: [A `latest` query never ended while fields kept coming](157-latest-beside-new-fields.md)
+- 204: [A search of a pattern gets 503 while one of its indices is deleted](204-pattern-beside-a-deletion.md)
+- 207: [A new index failed every `_count` of its alias](207-new-index-fails-its-alias.md)
+- 219: [Beside a lost shard, one new field failed a whole bulk](219-new-field-fails-its-bulk.md)
+- 221: [A new index stalled every search of its alias](221-new-index-stalls-its-alias.md)
+- 266: [Other clients' small writes waited with a large document, and were refused with it](266-small-writes-share-a-wide-call.md)
+- 272: [One write that failed under an alias got the rest of a large bulk refused](272-failed-alias-fails-the-rest-of-a-bulk.md)
+- 277: [A sound leader is replaced where messages queue everywhere (open)](277-takeover-by-chance.md)
 - [`backup` waited for ever for a node that hung](backup-waits-for-ever.md)
 - [Cuts age while leads are handed back](leads-handed-back.md)
 - [`load` stopped if a node died while its index opened](load-stops-as-index-opens.md)
@@ -177,219 +398,28 @@ Every wait has an end, and a query keeps its cut while it waits.
 - [A scan never ended while most nodes were late or silent](scan-among-silent-nodes.md)
 - [Nodes were slow to find the metadata's next leader](silent-metadata-leader.md)
 
+## Two builds can share a cluster, and a later one reads what an earlier one stored
+
+What is sent or stored changes only by its tags, and with a wire level.
+
+- 172: [During an upgrade, a template was stored that older nodes refuse](172-template-that-old-nodes-refuse.md)
+- 188: [A node that went back to fd08bf64 kept an intact replica closed](188-going-back-closes-a-replica.md)
+- 192: [A backup of an index that fd08bf64 had made could not be restored](192-earlier-backup-is-refused.md)
+- 223: [After a half-finished upgrade, one restart stopped the cluster](223-half-finished-upgrade.md)
+- 247: [A sound snapshot of a later wire level was listed as `FAILED`](247-later-snapshot-listed-as-failed.md)
+- 256: [A backup of an earlier node was restored with other numbers](256-backup-of-an-earlier-node.md)
+- 257: [A restore moved dates that were written below wire level 8](257-restore-moves-earlier-dates.md)
+- 263: [A backup of wire level 8 had other numbers if it was restored before `finish-upgrade`](263-restore-below-the-backups-level.md)
+- 356: [Replicas read earlier dates each by its own JDK](356-earlier-dates-differ-by-jdk.md)
+- 372: [A node took silence for a full stop, and raised its wire level alone](../one-path-for-peers.md)
+- [Nodes with different time zone rules disagreed in silence (K18)](k18-zone-rules-differ.md)
+
 ## A test fails when the product is wrong, and only then
 
 - 51: [A test of the metadata's blob failed now and then](51-test-of-the-metadata-blob.md)
 - 52: [Tests that raced with a busy machine](52-tests-that-race.md)
 - 53: [CI checked less than it seemed to](53-ci-checked-less.md)
-- [Half an hour at full load was called void](long-run-was-void.md)
-
-## Found at fd08bf64
-
-- 101: [A large join repeated or lost rows](101-drained-inner-scan.md)
-- 102: [A join with LIMIT gave rows twice](102-second-try-repeats-rows.md)
-- 103: [A node with a new cut and an old mapping deleted what it should have spared](103-cut-ahead-of-its-mapping.md)
-- 104: ["Delete March in New York" deleted February](104-months-without-a-zone.md)
-- 105: [A subquery read an inner field for an outer table's column](105-field-captures-outer-column.md)
-- 106: [Searches matched what OpenSearch spares](106-searches-that-meant-something-else.md)
-- 107: [Layered templates lost their `dynamic_templates`](107-layered-dynamic-templates.md)
-- 108: [Pages at one cut lost the hits of an index](108-pages-lose-an-index.md)
-- 109: [A cursor gave the rows of a later cut](109-cursor-at-a-later-cut.md)
-- 110: [A name had two meanings in one transaction, or at one named cut](110-name-with-two-meanings.md)
-- 111: [A sorted input lost its order](111-sorted-input.md)
-- 112: [A woken node answered 404 for a name that exists](112-woken-node-says-404.md)
-- 113: [A histogram in CET had no summer time](113-histogram-in-cet.md)
-- 114: [Settings were taken and ignored, and rare statements differed](114-settings-taken-and-ignored.md)
-- 121: [A request that had failed was applied over later ones](121-late-requests.md)
-- 122: [A deletion that its client gave up removed the next index of that name](122-abandoned-delete.md)
-- 286: [A bulk that brought a new field forgot its client](286-bulk-with-a-new-field-forgets-its-client.md)
-- 123: [A late message ended a move, and the only replica was dropped](123-late-settle.md)
-- 124: [A backup could not be restored if a nested field had `dynamic`](124-backup-of-nested-rule.md)
-- 125: [A backup's mapping was older than its cut](125-backup-older-than-its-cut.md)
-- 126: [Deleting one snapshot freed the files of the others](126-empty-listing.md)
-- N2: [One stale "no such file" during a sweep destroyed a snapshot](n2-stale-name-destroys-a-snapshot.md)
-- N5: [`salvage` exited with 0 after passing over damage](n5-salvage-exits-with-0.md)
-- 306, 307: [`adopt` took other replicas for the deleted index](../adopt.md#two-holes-in-the-first-proof)
-- 308 to 310: [Commands that succeeded without doing what was asked](308-commands-that-did-not-do-it.md)
-- 127: [Beside a drain, a new index acknowledged writes on one disk](127-drain-and-one-disk.md)
-- 128: [A replaced process at the same address went on acknowledging writes](128-two-processes-at-one-address.md)
-- 129: [`import` skipped documents of a shrunk index, and brought back deleted ones](129-import-skips-or-revives-documents.md)
-- 130: [`load` doubled, dropped or changed rows, and exited with 0](130-load-doubles-drops-or-changes-rows.md)
-- 131: [One bad byte in a single node's metadata ended the cluster](131-flaw-in-only-metadata.md)
-- 132: [An unreadable sector was never taken for damage](132-unreadable-sector.md)
-- 133: [One document closed its index for good](133-one-document-closes-its-index.md)
-- 134: [Salvage dropped sound segments and logged writes](134-salvage-drops-sound-writes.md)
-- 135: [The only copies of some writes were deleted](135-given-up-replicas-deleted.md)
-- 136: [A restored replica passed for empty](136-restored-replica-passes-for-empty.md)
-- 137: [Two changes of history at once ended or split the cluster](137-two-changes-of-history-at-once.md)
-- 138: [Steps of a wall clock ended tombstones early](138-clock-steps-end-tombstones.md)
-- 139: [A folder's failed sync was taken for success](139-failed-sync-of-a-folder.md)
-- 140: [Snapshots and backups lost views, the order of columns, digits and line breaks](140-copies-lose-views-and-details.md)
-- 151: [A filter on a nested field ended nodes, and again at every start](151-nested-rows-end-nodes.md)
-- 152: [One `_mget`, or two filtered `GET`s, ended a node](152-source-filters-end-a-node.md)
-- 153: [Thirty empty indices ended nodes, and again at every start](153-large-mappings.md)
-- 154: [All values of two bytes had one hash](154-two-byte-values.md)
-- 155: [One index's flush, aliases or refused documents stopped others' work](155-one-index-stops-others.md)
-- 156: [A red index kept sound ones from being rebuilt or drained](156-red-index-stops-repairs.md)
-- 157: [A `latest` query never ended while fields kept coming](157-latest-beside-new-fields.md)
-- 158: [A restore failed for good, or hung, after passing faults](158-restore-fails-after-passing-faults.md)
-- 159: [Searches escaped their timeouts and their role's limits](159-searches-escape-limits.md)
-- 160: [Names and queries leaked, and the audit log had gaps](160-leaks-and-audit.md)
-- 161: [Listed SQL failed, or did not end](161-listed-sql-fails.md)
-- 161: [One unmapped field failed a whole `_msearch`](161-one-search-fails-all.md)
-- 171: [A single node that grew at a new address closed its indices](171-growing-at-a-new-address.md)
-- 172: [During an upgrade, a template was stored that older nodes refuse](172-template-that-old-nodes-refuse.md)
-- 173: [OpenSearch's high-level client was refused](173-high-level-client.md)
-- 181: [A page gets 409 at the id of a cut with two names](181-two-names-of-one-cut.md)
-- 182: [A user who is made again keeps the old password on a cut-off node](182-remade-user.md)
-- 183: [A woken node mapped a new index's field by the deleted index's rules](183-fields-for-a-deleted-index.md)
-- 184: [Names meant other indices at a named cut (184, 185)](184-names-at-a-named-cut.md)
-- 186: [Salvage dropped conditional writes to sound documents](186-salvage-miscounts.md)
-- 187: [Salvage replayed the log by today's mapping](187-salvage-by-a-later-mapping.md)
-- 188: [A node that went back to fd08bf64 kept an intact replica closed](188-going-back-closes-a-replica.md)
-- 189: [Requests whose client had hung up undid later ones](189-abandoned-requests.md)
-- 190: [An unreadable `raft-meta` was not taken for damage](190-unreadable-vote.md)
-- 192: [A backup of an index that fd08bf64 had made could not be restored](192-earlier-backup-is-refused.md)
-- 193: [A write that got 503 took effect after a later read](193-failed-write-after-a-read.md)
-- 194: [`_count` and `GET` of an alias missed an acknowledged document](194-alias-misses-a-new-index.md)
-- 195: [Pages lost an index that their node had never seen](195-names-in-a-gap.md)
-- 196: [The SQL catalog lacked an acknowledged index](196-catalog-lacks-an-index.md)
-- 196: [`_count` without a query missed acknowledged writes](196-count-misses-writes.md)
-- 197: [Two legacy templates refused every write to a new index](197-legacy-rules-of-one-name.md)
-- 198: [A restarted node refuses a pattern at an earlier cut](198-restarted-node-refuses-a-pattern.md)
-- 199: [A new assembler's first cuts refused aliases](199-first-cuts-of-an-assembler.md)
-- 200: [After a salvage, a stale `if_seq_no` won](200-salvage-reuses-numbers.md)
-- 201: [An abandoned `DELETE` deleted the next snapshot of that name](201-abandoned-delete-of-a-snapshot.md)
-- 202: [Naming a recent cut gave a pattern fewer hits at it](202-naming-a-recent-cut.md)
-- 203: [After a restart, the id of a named cut was refused](203-id-of-a-named-cut.md)
-- 204: [A search of a pattern gets 503 while one of its indices is deleted](204-pattern-beside-a-deletion.md)
-- 205: [Some open recursions ran until the timeout](205-open-recursions.md)
-- 206: [`import` deleted documents whose upserts had been confirmed](206-import-takes-back-acknowledged-upserts.md)
-- 207: [A new index failed every `_count` of its alias](207-new-index-fails-its-alias.md)
-- 208: [`_delete_by_query` outlasted its timeout](208-sweep-outlasts-its-timeout.md)
-- 209: [`load` counted totals, doubled wide rows and dropped digits](209-load-still-doubles-or-rounds.md)
-- 210: [A pattern passed over an index that was being restored](210-pattern-passes-over-a-restore.md)
-- 211: [`import` deleted documents that it never wrote](211-import-deletes-what-it-never-wrote.md)
-- 212: [Two restores took one alias, and a deletion took a restore's files](212-restores-race-their-rivals.md)
-- 213: [`restore` went by its index's name](213-restore-goes-by-name.md)
-- 214: [A statement changed its meaning within `REPEATABLE READ`](214-fields-and-views-in-a-transaction.md)
-- 215: [Leads on wrong answers in SQL and searches](215-leads-on-wrong-answers.md)
-- 216: [A transaction from before an accepted loss cost later ones their cut](216-void-cut-hides-later-leases.md)
-- 217: [A woken node typed a new field by the old dynamic templates](217-fields-typed-by-old-templates.md)
-- 218: [A deleted user's connection kept its rights on a cut-off node](218-cut-off-node-goes-by-old-users.md)
-- 219: [219: beside a lost shard, one new field failed a whole bulk](219-new-field-fails-its-bulk.md)
-- 220: [A node that was just cut off denied what others had acknowledged (220, rest of K23)](220-old-descriptions.md)
-- 221: [A new index stalled every search of its alias](221-new-index-stalls-its-alias.md)
-- 222: [An export never left a node whose link had narrowed](222-export-waits-for-a-narrow-link.md)
-- 223: [After a half-finished upgrade, one restart stopped the cluster](223-half-finished-upgrade.md)
-- 224: [After `rejoin`, rebuilt groups stayed red and health named no command](224-rejoin-leaves-groups-red.md)
-- 225: [Rebuilds waited unexplained, or overfilled a node](225-rebuilds-that-wait.md)
-- 226: [A commit after a failed flush doubled rows, and other leads on lost data](226-leads-on-lost-data.md)
-- 227: [Refusing a new index with thousands of aliases took quadratic time](227-aliases-of-a-new-index.md)
-- 229: [Bug 229: a task whose siblings had no room was never hedged](229-siblings-without-room.md)
-- 230: [Dates with a zone's name were stored as other instants](230-zone-names-shift-dates.md)
-- 231: [After a jump of its sender's clock, a failed write replaced a later one](231-clock-jump-keeps-a-failed-write-alive.md)
-- 232: [An old named cut was said to be 1 ms old](232-named-cut-looks-fresh.md)
-- 233: [A deletion of snapshots took those that it excluded](233-snapshot-deletion-ignores-exclusion.md)
-- 234: [A pattern was taken for a name that nothing has](234-patterns-taken-for-missing-names.md)
-- 235: [Kafka Connect's sink died on a new topic, if it had several tasks](235-second-sink-task-dies.md)
-- 236: [The first rollover of an alias ended Kafka Connect's sink](236-rollover-ends-the-sink.md)
-- 237: [237: later writes passed an update that got 429](237-refused-update-is-passed.md)
-- 238: [`IN` with a real in its list rounded the column](238-list-of-reals.md)
-- 239: [A jump of one clock ended the wait for other nodes' leases](239-clock-jump-ends-leases.md)
-- 240: [A jump of one clock ended recent cuts on the other nodes](240-one-clock-ends-recent-cuts.md)
-- 241: [Two brief outages failed the restore of an index that had only waited](241-waiting-index-fails-its-restore.md)
-- 242: [242: a bulk that got 429 as a whole ended Flink's job](242-whole-429-ends-sinks.md)
-- 243: [asyncpg read values under the wrong columns when an alias moved](243-asyncpg-reads-the-wrong-columns.md)
-- 244: [After a new field, postgres.js failed `SELECT *` for good](244-postgres-js-fails-for-good.md)
-- 245: [Bug 245: small log entries slowly fill the heap](245-small-entries-fill-the-heap.md)
-- 246: [Beside writers, `import` exited with 0 though the copy was wrong](246-import-succeeds-with-a-wrong-copy.md)
-- 247: [A sound snapshot of a later wire level was listed as `FAILED`](247-later-snapshot-listed-as-failed.md)
-- 248: [A deletion through an alias, and a cursor on the catalog, outlasted a `REVOKE`](248-work-outlasts-a-revoke.md)
-- 249: [One reply of S3 that was cut short failed a snapshot or its deletion](249-cut-reply-of-s3-is-not-retried.md)
-- 250: [A node that had been paused refused a restored index](250-woken-node-misses-the-end-of-a-restore.md)
-- 251: [Values that were not written, or not yet, gave dynamic fields their types](251-unwritten-values-type-fields.md)
-- 252: [A leader whose clock had stood still took a failed write](252-suspended-leader-takes-a-failed-write.md)
-- 253: [A deposed leader whose clock had stood still granted leases](253-suspended-leader-grants-leases.md)
-- 254: [Small updates ended a held cut beside large documents](254-small-updates-end-a-held-cut.md)
 - 255: [`HalfChangedTest` lost its leader on overloaded cores](255-half-changed-test-loses-its-leader.md)
-- 256: [A backup of an earlier node was restored with other numbers](256-backup-of-an-earlier-node.md)
-- 257: [A restore moved dates that were written below wire level 8](257-restore-moves-earlier-dates.md)
-- 356: [Replicas read earlier dates each by its own JDK](356-earlier-dates-differ-by-jdk.md)
-- 258: [Idle sessions kept their last query's rows](258-idle-sessions-keep-rows.md)
-- 259: [A snapshot took an index that `cutline restore` had half filled](259-snapshot-of-a-half-restored-index.md)
-- 260: [A bulk's write passed one that had failed under an alias](260-write-passes-one-that-failed-under-an-alias.md)
-- 261: [A leader's time could run backwards](261-leader-time-ran-backwards.md)
-- 262: [One lost shard made other indices keep all their superseded rows](262-lost-shard-makes-others-keep-everything.md)
-- 263: [A backup of wire level 8 had other numbers if it was restored before `finish-upgrade`](263-restore-below-the-backups-level.md)
-- 264: [264: a restore dropped a view over an alias in silence](264-view-over-a-taken-alias.md)
-- 265: [265: health explained neither a drain that cannot end nor a wait for seeds](265-health-while-shrinking.md)
-- 266: [Other clients' small writes waited with a large document, and were refused with it](266-small-writes-share-a-wide-call.md)
-- 267: [A large write whose client had hung up waited for room, and undid a later one](267-abandoned-write-at-the-gate.md)
-- 268: [268: salvage was silent about a damaged log entry](268-salvage-silent-about-its-log.md)
-- 269: [A leader logged writes out of the order in which they came](269-writes-logged-out-of-order.md)
-- 270: [A lost shard made the others of its index keep all their superseded rows](270-lost-shard-makes-its-siblings-keep-everything.md)
-- 271: [Over very slow links, the metadata took no change](271-slow-metadata-leader-is-never-found.md)
-- 272: [One write that failed under an alias got the rest of a large bulk refused](272-failed-alias-fails-the-rest-of-a-bulk.md)
-- 273: [A cursor's second run listed a later catalog](273-second-run-reads-a-later-catalog.md)
-- 274: [A second run still listed later indices through `cutline.cuts`](274-second-run-reads-later-cuts.md)
-- 275: [A search by a young cut's id got 409 on a sound node](275-cut-id-unknown-beside-a-partition.md)
-- 276: [An answer was older than `max_staleness` allowed](276-age-over-max-staleness.md)
-- 277: [A sound leader is replaced where messages queue everywhere (open)](277-takeover-by-chance.md)
-- [Buckets differed from OpenSearch's](buckets-unlike-opensearchs.md)
-- [A waiting request got 503 when a loss was accepted in its index](call-across-an-accepted-loss.md)
-- [A snapshot that was listed as failed turned into a success](failed-snapshot-turns-to-success.md)
-- [A named cut that the metadata had forgotten did not protect its index](forgotten-cut-does-not-protect.md)
-- [A newcomer ended a deletion for a forgotten node of its name](forgotten-node-during-a-deletion.md)
-- [A disk that hung on being asked for its free space stalled a thread that takes writes](free-space-hangs.md)
-- [The half-filled index of a failed restore answered queries](half-restored-index-answers.md)
-- [`accept-metadata-loss` split a cluster whose majority was only cut off (K10)](k10-override-beside-a-majority.md)
-- [Two clock faults that cancel can tear a cut (K16)](k16-clock-faults-that-cancel.md)
-- [Nodes with different time zone rules disagreed in silence (K18)](k18-zone-rules-differ.md)
-- [K26 and K33: what sessions keep could leave queries no memory](k26-statements-fill-the-memory.md)
-- [Any user could push changes out of the audit log, and a full disk lost them](k27-audit-log-loses-changes.md)
-- [A stranger's wrong passwords held up first logins](k28-guesses-hold-up-logins.md)
-- [Cut-off nodes admitted a deleted user on the word of a group that had gone (K30)](k30-former-groups-vouch.md)
-- [K31, K32 and K35: joins by text keys did not end, and got other queries refused](k31-joins-by-text.md)
-- [K34: joins timed out while their join index was being built](k34-joins-wait-for-their-index.md)
-- [K36: among 1,000 nodes, metadata voters of one core collapsed](k36-small-voters-of-a-crowd.md)
-- [A few faults during a change of voters left a group with no leader](k37-no-leader-in-a-change-of-voters.md)
-- [Stalls and errors that were seen once](k38-k39-k58-seen-once.md)
-- [Some joins tried every pair of rows (K41)](k41-joins-try-every-pair.md)
-- [K46: nodes that are starved of CPU get old cuts](k46-starved-nodes.md)
-- [K48: a flood of heavy queries on fresh nodes got no answer](k48-flood-on-fresh-nodes.md)
-- [K49: a node refused bulks after its partition had ended](k49-refused-after-a-partition.md)
-- [K54: the loss of a zone gets joins refused](k54-lost-zone.md)
-- [K55: a restarted node kept its ports shut for up to 140 s](k55-ports-shut-for-140-s.md)
-- [K56 and bug 228: a query of a lost shard failed late through relays, and never among small nodes](k56-lost-shard-through-relays.md)
-- [K57: health was red for a moment while groups moved](k57-red-in-a-hand-over.md)
-- [A new field kept a statement from its second run (part of K59)](k59-new-field-stops-a-second-run.md)
-- [K60: a bulk within the stated size was refused](k60-large-bulk-is-refused.md)
-- [Replicas went to full disks, and stayed where they kept failing](k61-replicas-on-bad-disks.md)
-- [Passing errors on every disk aged cuts by 20 s](k64-errors-on-every-disk.md)
-- [A held cut was lost in restarts, or ended its node](k65-held-cuts.md)
-- [A resent change to the metadata was applied again after 4,096 others](metadata-change-applied-twice.md)
-- [An only replica stayed in trouble after a passing read error](only-replica-stays-yellow.md)
-- [A snapshot was a success, and could not be restored](snapshot-rests-on-a-damaged-piece.md)
-- [On busy cores, a build went on untrained](training-takes-half-a-recording.md)
+- [Half an hour at full load was called void](long-run-was-void.md)
 - [The check of one node's share found 149 of 200 answers different (K15)](k15-void-check-of-a-share.md)
-- [`n::oid` and `n::regtype` were one key of `GROUP BY` (rest of K20)](k20-casts-to-objects-as-keys.md)
-- [K29: secrets lie in clear, and a node's key cannot be revoked](k29-secrets-in-clear.md)
 - [Tests that took a leader for granted](tests-under-stalls.md)
-
-## Found at 09c368c4
-
-- [A REVOKE revoked nothing, and a GRANT gave nothing (N1, N14)](n1-revoke-revokes-nothing.md)
-- [A refresh succeeded though a node never confirmed its cut (N7)](n7-refresh-passes-over-a-node.md)
-- [SET over HTTP succeeded and did nothing (N8)](n8-set-over-http.md)
-- 400: [After a reload by alias, the old join index kept its memory for good](400-deleted-origin-keeps-its-join-index.md)
-- [Witnesses forgot what old disks then lost (367, 368)](367-witnesses-forget.md)
-- [A node without a lease named a deleted index (rest of K23)](k23-names-without-a-lease.md)
-- [`import`, `backup` and `restore` left something out, and succeeded (N4, N6)](n4-copies-that-lack-something-succeed.md)
-- [The console ran a statement unasked, and showed rows under the wrong heading (N9, N15, N16)](n9-console-acts-or-shows-unasked.md)
-- [`load` exited with 0 and did less than the file said (N10, N11, N13)](n10-load-succeeds-with-less-than-the-file.md)
-- [Text with a zero byte was sent as it is (N12)](n12-zero-byte-in-text.md)
-- [A prepared statement's literals moved with the session's zone](316-prepared-literals-move.md)
-- [A late field turned values into NULL (N3)](../late-fields.md#values-that-do-not-fit-n3)
-- [Changes and waits were acknowledged and not made](317-acknowledged-and-not-made.md)
-- [A mark that could not be looked up passed for a blank's (296)](../replica-life.md)
