@@ -224,7 +224,9 @@ class SecurityTest {
         String lines = "SELECT count(*) FROM \"bonuses.lines\"";
         String listed = "SELECT count(*) FROM information_schema.tables WHERE table_name = 'bonuses.lines'";
         try (Connection reader = cluster.connect(cluster.user("of_index", "'bonuses': 'read'"));
-                Connection other = cluster.connect(cluster.user("of_name", "'bonuses.lines': 'read'"))) {
+                Connection other = cluster.connect(cluster.user("of_name", "'bonuses.l*': 'read'"))) {
+            assertThatThrownBy(() -> cluster.user("of_exact_name", "'bonuses.lines': 'read'"))
+                    .hasMessageContaining("a nested table is used by the rights on its indices");
             assertThat(first(reader.prepareStatement(lines))).isEqualTo("0");
             assertThat(first(reader.prepareStatement(listed))).isEqualTo("1");
             assertState("42P01", () -> first(other.prepareStatement(lines)));
