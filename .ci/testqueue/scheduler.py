@@ -43,7 +43,12 @@ class Scheduler:
         self.bays = [Bay(cores[len(cores) * i // count : len(cores) * (i + 1) // count]) for i in range(count)]
         self.gigabytes = USABLE_MEMORY * os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") / 2**30
         self.logs, self.ended = logs, set[Job]()
-        self.waiting = sorted(jobs, key=lambda job: -seconds_from_start_of(job, jobs))
+        awaited = {other for job in jobs for other in job.after}
+        self.waiting = sorted(jobs, key=lambda job: (job not in awaited, not self.fills_a_bay(job), -job.cost.seconds))
+
+    def fills_a_bay(self, job: Job) -> bool:
+        """Such jobs go first, one after another in a bay. Among small ones, each would wait for a bay to be drained."""
+        return self.bays[0].charge(job) > len(self.bays[0].cores) - 1
 
     def runs(self) -> list[Run]:
         return [run for bay in self.bays for run in bay.runs]
@@ -88,9 +93,3 @@ class Scheduler:
                     bay.runs.remove(run)
                     self.ended.add(run.job)
                     yield run
-
-
-def seconds_from_start_of(job: Job, jobs: list[Job]) -> float:
-    """Until the last job that waits for it can have ended."""
-    later = (seconds_from_start_of(other, jobs) for other in jobs if job in other.after)
-    return job.cost.seconds + max(later, default=0)
