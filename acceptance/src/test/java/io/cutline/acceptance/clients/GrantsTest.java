@@ -96,6 +96,40 @@ class GrantsTest {
         }
     }
 
+    @Test
+    void aPatternCountsAsEachViewAliasAndNestedTableThatItCovers() {
+        cluster.send(
+                        cluster.admin,
+                        "PUT /fees",
+                        "{'aliases': {'al_fees': {}}, 'mappings': {'properties': {'parts': {'type': 'nested'}}}}")
+                .require();
+        run("CREATE VIEW hr_fees AS SELECT _id FROM fees");
+        run("CREATE VIEW hr_constant AS SELECT 1 AS one");
+        Login user = cluster.user("covered", "");
+        try {
+            for (String name : List.of("hr_fees", "al_fees", "fees.parts", "al_fees.parts")) {
+                String table = "\\\"" + name + "\\\"";
+                String pattern = "\\\"" + name.substring(0, name.length() - 4) + "*\\\"";
+                run("GRANT SELECT ON \\\"fee*\\\" TO covered");
+                assertThat(readable(user, table)).isNotEmpty();
+                assertThat(refusal("REVOKE SELECT ON " + pattern + " FROM covered"))
+                        .contains("[fee*]");
+                run("REVOKE SELECT ON \\\"fee*\\\", " + pattern + " FROM covered");
+                assertThat(readable(user, table)).isEmpty();
+
+                assertThat(refusal("GRANT SELECT ON " + pattern + " TO covered"))
+                        .contains("[" + name + "]", "SELECT on [fees] too");
+                run("GRANT SELECT ON fees, " + pattern + " TO covered");
+                assertThat(readable(user, table)).isNotEmpty();
+                run("REVOKE SELECT ON ALL TABLES IN SCHEMA public FROM covered");
+            }
+            run("GRANT MONITOR ON \\\"*\\\" TO covered");
+        } finally {
+            run("DROP VIEW hr_fees, hr_constant");
+            cluster.send(cluster.admin, "DELETE /fees", "").require();
+        }
+    }
+
     private void run(String statement) {
         cluster.send(cluster.admin, "POST /_sql", body(statement)).require();
     }

@@ -77,7 +77,12 @@ public record Rights(Map<String, Right> byPattern) {
         return new Rights(left);
     }
 
-    private static boolean matches(String pattern, String index) {
-        return pattern.endsWith("*") ? index.regionMatches(0, pattern, 0, pattern.length() - 1) : pattern.equals(index);
+    /** Whether a key stands for all names that begin alike, and not for one. */
+    public static boolean isPattern(String key) {
+        return key.endsWith("*");
+    }
+
+    public static boolean matches(String pattern, String index) {
+        return isPattern(pattern) ? index.regionMatches(0, pattern, 0, pattern.length() - 1) : pattern.equals(index);
     }
 }

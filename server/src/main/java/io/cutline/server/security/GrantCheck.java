@@ -5,6 +5,7 @@ import com.google.common.collect.Sets;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.access.Right;
 import io.cutline.core.access.Rights;
+import io.cutline.core.data.FieldType;
 import io.cutline.metadata.Access;
 import io.cutline.metadata.AccessChange;
 import io.cutline.metadata.ClusterState;
@@ -37,7 +38,8 @@ record GrantCheck(ClusterState state) {
             // doubt.
             requireUsable(
                     change,
-                    (table, right) -> state.named(table).isEmpty()
+                    (table, right) -> !Rights.isPattern(table)
+                            && state.named(table).isEmpty()
                             && !(right == Right.ADMIN && isView(table))
                             && !held.orElse(Rights.NONE).allow(right, table));
         } else if (held.isPresent() && grant.revoke()) {
@@ -70,17 +72,22 @@ record GrantCheck(ClusterState state) {
         Rights all = Optional.ofNullable(after.users().get(grant.name()))
                 .map(user -> Access.of(user, after.roles()).rights())
                 .orElseGet(() -> ownRights(grant.name(), after).orElseThrow());
-        given.forEach((table, right) -> {
-            Right needed = isView(table) ? Right.READ : right;
-            List<String> lacking = indicesUnder(table).stream()
-                    .filter(index -> !all.allow(needed, index))
-                    .toList();
-            if (!lacking.isEmpty()) {
-                throw ErrorCode.UNSUPPORTED.error(
-                        "a right on [%s] would give [%s] nothing, since %s is used by the rights on its indices: grant %s on %s too"
-                                .formatted(table, grant.name(), kindOf(table), privilege(needed), lacking));
-            }
-        });
+        given.forEach((name, right) -> tablesNamedBy(name)
+                // To monitor a pattern is to ask for no view's rows.
+                .filter(table -> !(Rights.isPattern(name) && right == Right.MONITOR && isView(table)))
+                .forEach(table -> requireUsable(table, right, grant.name(), all)));
+    }
+
+    private void requireUsable(String table, Right right, String grantee, Rights all) {
+        Right needed = isView(table) ? Right.READ : right;
+        List<String> lacking = indicesUnder(table).stream()
+                .filter(index -> !all.allow(needed, index))
+                .toList();
+        if (!lacking.isEmpty()) {
+            throw ErrorCode.UNSUPPORTED.error(
+                    "a right on [%s] would give [%s] nothing, since %s is used by the rights on its indices: grant %s on %s too"
+                            .formatted(table, grantee, kindOf(table), privilege(needed), lacking));
+        }
     }
 
     /** A pattern takes the narrower ones with it. As in PostgreSQL, what a user has from a role stays. */
@@ -93,9 +100,7 @@ record GrantCheck(ClusterState state) {
                         "[%s] would keep %s on [%s] by its right on [%s]: revoke that, and grant what is to stay"
                                 .formatted(revoke.name(), privilege(right), table, wider));
             });
-            if (!table.endsWith("*")) {
-                requireRevocable(table, right, revoke.name(), held, left);
-            }
+            tablesNamedBy(table).forEach(each -> requireRevocable(each, right, revoke.name(), held, left));
         });
         return new AccessChange.Grant(revoke.name(), taken, true);
     }
@@ -113,10 +118,39 @@ record GrantCheck(ClusterState state) {
         boolean goesByIndices =
                 kept == Right.READ || (!isView(table) && state.named(table).isEmpty());
         if (goesByIndices && indices.stream().allMatch(index -> left.allow(kept, index))) {
+            List<String> grants = indices.stream()
+                    .flatMap(index -> left.patternAllowing(kept, index).stream())
+                    .distinct()
+                    .toList();
             throw ErrorCode.UNSUPPORTED.error(
                     "[%s] would keep %s on [%s], since %s is used by the rights on its indices: revoke it on %s"
-                            .formatted(grantee, privilege(kept), table, kindOf(table), indices));
+                            .formatted(grantee, privilege(kept), table, kindOf(table), grants));
         }
+    }
+
+    /**
+     * A table itself, or the views, aliases and nested tables that a pattern covers. A view that reads no index is left out: no right governs
+     * it, so it would stand in the way of every revocation of all tables.
+     */
+    private Stream<String> tablesNamedBy(String name) {
+        if (!Rights.isPattern(name)) {
+            return Stream.of(name);
+        }
+        return Stream.concat(
+                        state.views().keySet().stream(),
+                        state.indices().values().stream().flatMap(GrantCheck::aliasesAndNestedTables))
+                .filter(table -> Rights.matches(name, table))
+                .distinct()
+                .filter(table -> !isView(table) || !indicesUnder(table).isEmpty());
+    }
+
+    private static Stream<String> aliasesAndNestedTables(IndexInfo index) {
+        Set<String> aliases = index.aliases().keySet();
+        Stream<String> nested = index.mapping().fields().stream()
+                .filter(field -> field.type() == FieldType.NESTED)
+                .flatMap(field -> Stream.concat(Stream.of(index.name()), aliases.stream())
+                        .map(owner -> owner + "." + field.name()));
+        return Stream.concat(aliases.stream(), nested);
     }
 
     /** The names of all indices and aliases. Views and nested tables need no rights of their own. */
