@@ -209,6 +209,7 @@ Nothing is dropped or guessed, and what the manual supports works.
 - 236: [The first rollover of an alias ended Kafka Connect's sink](236-rollover-ends-the-sink.md)
 - 244: [After a new field, postgres.js failed `SELECT *` for good](244-postgres-js-fails-for-good.md)
 - 308 to 310: [Commands that succeeded without doing what was asked](308-commands-that-did-not-do-it.md)
+- 366: [A REVOKE on a pattern left its views, aliases and nested tables readable](366-revoked-pattern-reads-a-view.md)
 - [asyncpg could not connect](encoding-in-quotes.md)
 - [A new field failed the queries that were under way](field-fails-queries-under-way.md)
 - [After a new field, a JDBC connection failed `SELECT *` for good](jdbc-statement-fails-for-good.md)
