@@ -30,6 +30,8 @@ Both were replicas that have the index's uuid and a majority of their own, and a
 
 `AdoptionTest` has a case for each, and both failed before their fixes. Afterwards the script passed 8 rounds, each with a deletion under writes and a node killed during the adoption.
 
+A third, [370](bugs/370-adopt-vouches-for-stale-replicas.md), was found by an independent test. Since then a silent node is a doubt, and so is a majority that needs replicas which missed the deletion.
+
 ## Time
 
 `adopt_under_faults.py time N`: 4 nodes that share 3 cores of a busy Xeon, 12 shards, three replicas. It is the whole command, with its JVM's start, three times each.
@@ -57,4 +59,4 @@ That was not profiled. Each replica's log is replayed, and its files are read fo
 - Aliases, views and named cuts are not taken back. Two sides of a split become two indices, and merging them is the operator's work.
 - A node with under 9 GB free keeps no deleted replica.
 - A shard's transfer begins again after a failure, since equal replicas have different files.
-- Replicas that went back together, on old disks, pass for whole. So does a side in `forgotten/`, as that side, once the metadata has forgotten the deletion.
+- Stale replicas whose nodes return while the deletion is under way pass for whole, if every node answers and none has the newer ones. So does a side in `forgotten/`, as that side, once the metadata has forgotten the deletion.

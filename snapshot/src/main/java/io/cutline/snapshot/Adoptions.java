@@ -66,7 +66,7 @@ public final class Adoptions {
                     .error(join(List.of("no replica of [" + request.source() + "] was found"), survey.troubles()));
         }
         boolean wantsItsEnd = state.deleted().contains(source) && request.from().equals("*");
-        AdoptionPlan plan = AdoptionPlan.of(survey.copies(), request.shards(), wantsItsEnd);
+        AdoptionPlan plan = AdoptionPlan.of(survey.copies(), survey.silent(), request.shards(), wantsItsEnd);
         requireWhole(request, plan.adoption().doubts(), survey.troubles());
         LOG.info(
                 "Adopting {} as index [{}]. Its doubts are {}",

@@ -56,7 +56,7 @@ class AdoptionPlanTest {
     }
 
     private static Adoption adopt(Copy... copies) {
-        return AdoptionPlan.of(List.of(copies), ONE_SHARD, false).adoption();
+        return AdoptionPlan.of(List.of(copies), List.of(), ONE_SHARD, false).adoption();
     }
 
     private static List<String> sourcesOf(Adoption adoption) {
@@ -89,6 +89,29 @@ class AdoptionPlanTest {
     }
 
     @Test
+    void aSilentNodeIsADoubtThoughItWasNoVoter() {
+        List<Copy> all = List.of(sound("a:deleted", 5), sound("b:deleted", 5), sound("c:deleted", 5));
+        assertThat(AdoptionPlan.of(all, List.of("d"), ONE_SHARD, false).adoption().doubts())
+                .singleElement()
+                .asString()
+                .contains("[d]");
+    }
+
+    /** The nodes with the later writes may answer and have them no longer. */
+    @Test
+    void replicasThatMissedTheDeletionDoNotPassForTheIndex() {
+        Copy a = sound("a:deleted/_unknown-1/r", 5);
+        Copy b = sound("b:deleted/_unknown-1/r", 5);
+        for (Adoption stale : List.of(
+                adopt(a, b), adopt(a, b, sound("c:deleted/_unknown-1/r", 5)), adopt(a, sound("c:deleted/t-1/r", 5)))) {
+            assertThat(stale.doubts()).singleElement().asString().contains("away for the deletion");
+        }
+        Copy c = sound("c:deleted/t-1/r", 9);
+        assertThat(adopt(a, b, c).doubts()).isEmpty();
+        assertThat(adopt(a, sound("b:deleted/t-1/r", 5), c).doubts()).isEmpty();
+    }
+
+    @Test
     void aReplicaThatWasGivenUpWithWritesOfItsOwnIsNamed() {
         Adoption adoption = adopt(sound("a:forgotten", 20), sound("b:deleted", 10, 12), sound("c:deleted", 10, 12));
         assertThat(adoption.doubts()).containsExactly("shard 0: a:forgotten has writes that b:deleted lacks");
@@ -97,12 +120,12 @@ class AdoptionPlanTest {
     @Test
     void theIdsShowAMissingLastGroup() {
         AdoptionPlan plan =
-                AdoptionPlan.of(ofShardZeroAmongFour(PreparedReplica.ENOUGH_IDS), OptionalInt.empty(), false);
+                AdoptionPlan.of(ofShardZeroAmongFour(PreparedReplica.ENOUGH_IDS), List.of(), OptionalInt.empty(), false);
         assertThat(plan.settings().shards()).isEqualTo(4);
         assertThat(plan.adoption().doubts()).containsExactly("shards 1 to 3: no replica was found");
-        assertThatThrownBy(() -> AdoptionPlan.of(ofShardZeroAmongFour(PreparedReplica.ENOUGH_IDS), ONE_SHARD, false))
+        assertThatThrownBy(() -> AdoptionPlan.of(ofShardZeroAmongFour(PreparedReplica.ENOUGH_IDS), List.of(), ONE_SHARD, false))
                 .hasMessageContaining("allow [4]");
-        assertThatThrownBy(() -> AdoptionPlan.of(ofShardZeroAmongFour(2), OptionalInt.empty(), false))
+        assertThatThrownBy(() -> AdoptionPlan.of(ofShardZeroAmongFour(2), List.of(), OptionalInt.empty(), false))
                 .hasMessageContaining("[shards] must say");
     }
 

@@ -32,11 +32,16 @@ public record AdoptionPlan(IndexSettings settings, Mapping mapping, Adoption ado
 
     /**
      * @param copies at least one
+     * @param silent the nodes that did not answer
      * @param shards how many the index had, by the operator's word
      * @param wantsItsEnd whether the index is wanted as it was when it was deleted, and not as some side of an override had it
      */
-    public static AdoptionPlan of(List<Copy> copies, OptionalInt shards, boolean wantsItsEnd) {
+    public static AdoptionPlan of(List<Copy> copies, List<String> silent, OptionalInt shards, boolean wantsItsEnd) {
         List<String> doubts = new ArrayList<>();
+        if (!silent.isEmpty()) {
+            // Stale replicas name stale voters, so the later writes may be on any node.
+            doubts.add("the nodes " + abridge(silent) + " did not answer, and may have later writes");
+        }
         List<Copy> chosen = new ArrayList<>();
         List<Adoption.Part> parts = new ArrayList<>();
         copies.stream()
@@ -97,12 +102,13 @@ public record AdoptionPlan(IndexSettings settings, Mapping mapping, Adoption ado
         List<String> doubts = new ArrayList<>();
         best.replica().flaws().forEach(flaw -> doubts.add("in " + best.source() + ", " + flaw));
         // A node's forgotten replica may be from long before its deleted one, and says nothing of how that ended.
-        Set<String> heard = ofGroup.stream()
+        List<Copy> counted = ofGroup.stream()
                 .filter(copy -> copy.equals(best) || copy.replica().isSound())
                 .filter(copy -> copy.replica().group().equals(best.replica().group()))
                 .filter(copy -> copy.isForgotten() == best.isForgotten())
-                .map(copy -> copy.source().node())
-                .collect(Collectors.toSet());
+                .toList();
+        Set<String> heard = nodesOf(counted.stream());
+        Set<String> present = nodesOf(counted.stream().filter(copy -> !copy.missedTheDeletion()));
         if (best.replica().voters().isEmpty()) {
             doubts.add(best.source() + " does not say who its voters were, so others may have had later writes");
         }
@@ -111,12 +117,23 @@ public record AdoptionPlan(IndexSettings settings, Mapping mapping, Adoption ado
                     voters.stream().filter(node -> !heard.contains(node)).toList();
             if (unheard.size() > voters.size() / 2) {
                 doubts.add("no sound replica was found of the voters " + unheard + ", which may have had later writes");
+                continue;
+            }
+            // One that was away may be on an old disk, or given up. It counts only beside all others, and one that was present.
+            List<String> absent =
+                    voters.stream().filter(node -> !present.contains(node)).toList();
+            if (absent.size() > (unheard.isEmpty() ? voters.size() - 1 : voters.size() / 2)) {
+                doubts.add("the voters " + absent + " have no sound replica or were away for the deletion, so the group may have had later writes");
             }
         }
         ofGroup.stream()
                 .filter(other -> !other.equals(best) && !best.replica().contains(other.replica()))
                 .forEach(other -> doubts.add(other.source() + " has writes that " + best.source() + " lacks"));
         return doubts;
+    }
+
+    private static Set<String> nodesOf(Stream<Copy> copies) {
+        return copies.map(copy -> copy.source().node()).collect(Collectors.toSet());
     }
 
     private static List<String> gapsAmong(List<Copy> chosen, int shards) {

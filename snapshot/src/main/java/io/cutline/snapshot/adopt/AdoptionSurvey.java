@@ -18,12 +18,18 @@ import java.util.concurrent.CompletionException;
 /**
  * The replicas of an earlier index that the nodes have prepared.
  *
- * @param troubles the nodes that did not answer, and the replicas that could not be read
+ * @param silent the listed nodes that did not answer
+ * @param troubles why, and the replicas that could not be read
  */
-public record AdoptionSurvey(List<Copy> copies, List<String> troubles) {
+public record AdoptionSurvey(List<Copy> copies, List<String> silent, List<String> troubles) {
     public record Copy(Adoption.Source source, PreparedReplica replica) {
         boolean isForgotten() {
             return source.folder().startsWith("forgotten");
+        }
+
+        /** Its node set it aside only after the deletion had ended, so its group may never have seen it in this state. */
+        boolean missedTheDeletion() {
+            return source.folder().startsWith("deleted/" + AdoptionCalls.Kept.UNKNOWN + "-");
         }
     }
 
@@ -57,7 +63,7 @@ public record AdoptionSurvey(List<Copy> copies, List<String> troubles) {
                 }
             });
         }
-        AdoptionSurvey survey = new AdoptionSurvey(new ArrayList<>(), new ArrayList<>());
+        AdoptionSurvey survey = new AdoptionSurvey(new ArrayList<>(), List.copyOf(failures.keySet()), new ArrayList<>());
         failures.forEach((node, reason) -> survey.troubles.add("node " + node + " did not answer: " + reason));
         answers.forEach(survey::add);
         return survey;
