@@ -251,6 +251,7 @@ A snapshot, backup, restore or import outlasts passing faults, and nobody reads 
 - 259: [A snapshot took an index that `cutline restore` had half filled](259-snapshot-of-a-half-restored-index.md)
 - 264: [A restore dropped a view over an alias in silence](264-view-over-a-taken-alias.md)
 - 306, 307: [`adopt` took other replicas for the deleted index](../adopt.md#two-holes-in-the-first-proof)
+- 370: [`adopt` took stale replicas for a majority](370-adopt-vouches-for-stale-replicas.md)
 - [A snapshot that was listed as failed turned into a success](failed-snapshot-turns-to-success.md)
 - [The half-filled index of a failed restore answered queries](half-restored-index-answers.md)
 - [A snapshot was a success, and could not be restored](snapshot-rests-on-a-damaged-piece.md)

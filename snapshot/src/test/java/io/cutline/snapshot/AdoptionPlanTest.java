@@ -91,7 +91,9 @@ class AdoptionPlanTest {
     @Test
     void aSilentNodeIsADoubtThoughItWasNoVoter() {
         List<Copy> all = List.of(sound("a:deleted", 5), sound("b:deleted", 5), sound("c:deleted", 5));
-        assertThat(AdoptionPlan.of(all, List.of("d"), ONE_SHARD, false).adoption().doubts())
+        assertThat(AdoptionPlan.of(all, List.of("d"), ONE_SHARD, false)
+                        .adoption()
+                        .doubts())
                 .singleElement()
                 .asString()
                 .contains("[d]");
@@ -119,11 +121,12 @@ class AdoptionPlanTest {
 
     @Test
     void theIdsShowAMissingLastGroup() {
-        AdoptionPlan plan =
-                AdoptionPlan.of(ofShardZeroAmongFour(PreparedReplica.ENOUGH_IDS), List.of(), OptionalInt.empty(), false);
+        AdoptionPlan plan = AdoptionPlan.of(
+                ofShardZeroAmongFour(PreparedReplica.ENOUGH_IDS), List.of(), OptionalInt.empty(), false);
         assertThat(plan.settings().shards()).isEqualTo(4);
         assertThat(plan.adoption().doubts()).containsExactly("shards 1 to 3: no replica was found");
-        assertThatThrownBy(() -> AdoptionPlan.of(ofShardZeroAmongFour(PreparedReplica.ENOUGH_IDS), List.of(), ONE_SHARD, false))
+        assertThatThrownBy(() ->
+                        AdoptionPlan.of(ofShardZeroAmongFour(PreparedReplica.ENOUGH_IDS), List.of(), ONE_SHARD, false))
                 .hasMessageContaining("allow [4]");
         assertThatThrownBy(() -> AdoptionPlan.of(ofShardZeroAmongFour(2), List.of(), OptionalInt.empty(), false))
                 .hasMessageContaining("[shards] must say");

@@ -119,11 +119,14 @@ public record AdoptionPlan(IndexSettings settings, Mapping mapping, Adoption ado
                 doubts.add("no sound replica was found of the voters " + unheard + ", which may have had later writes");
                 continue;
             }
-            // One that was away may be on an old disk, or given up. It counts only beside all others, and one that was present.
+            // One that was away may be on an old disk, or given up. It counts only beside all others, and one that was
+            // present.
             List<String> absent =
                     voters.stream().filter(node -> !present.contains(node)).toList();
             if (absent.size() > (unheard.isEmpty() ? voters.size() - 1 : voters.size() / 2)) {
-                doubts.add("the voters " + absent + " have no sound replica or were away for the deletion, so the group may have had later writes");
+                doubts.add(
+                        "the voters " + absent
+                                + " have no sound replica or were away for the deletion, so the group may have had later writes");
             }
         }
         ofGroup.stream()

@@ -63,7 +63,8 @@ public record AdoptionSurvey(List<Copy> copies, List<String> silent, List<String
                 }
             });
         }
-        AdoptionSurvey survey = new AdoptionSurvey(new ArrayList<>(), List.copyOf(failures.keySet()), new ArrayList<>());
+        AdoptionSurvey survey =
+                new AdoptionSurvey(new ArrayList<>(), List.copyOf(failures.keySet()), new ArrayList<>());
         failures.forEach((node, reason) -> survey.troubles.add("node " + node + " did not answer: " + reason));
         answers.forEach(survey::add);
         return survey;
