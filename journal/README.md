@@ -182,6 +182,7 @@ Every entry is listed below by subject, with the earlier or more basic ones firs
 - [Timings against the baseline and the peers](first-timings.md)
 - [Other schemas, other skews, other SQL](other-workloads.md). *Its slow groupings and ranges were taken up in the next two.*
 - [Workloads written without reading the engine](dashboard-workloads.md)
+- [The wide mix](wide-mix.md)
 - [Loading and checking four billion orders](full-size.md)
 - [The whole with one replica, before the join index](the-whole-with-one-replica.md)
 - [An eighth of Harborline, with three replicas](an-eighth-with-replicas.md)

@@ -193,3 +193,34 @@ At 456e6f47, before [each entry waited for a quorum](bugs/252-suspended-leader-t
 | the nodes' cores | 5.8, 7.6, 5.4 | 7.8, 8.0, 6.8 | +34% |
 
 **`explosion` was worse in every pair.** It was not profiled, nor timed again after the later fixes. `slice` was not timed.
+
+## The fixes after 09c368c4
+
+Alternately, with seed 90901 and only 20 timed seconds. [The commands and raw lines](../results/fixes-after-09c368c4.txt) are kept. No timed join failed, and every checked answer was right:
+447 to 643 of a run's 11,998 on `standard`, and all 31 on `explosion`, which had no replicas.
+
+| | 09c368c4 | 79faffc7 | median |
+| --- | --- | --- | --- |
+| `standard`: joins, p50 in ms | 9.6, 10.0, 10.4 | 11.0, 9.1, 9.1 | -9% |
+| joins, p99 in ms | 24.9, 26.5, 25.3 | 28.6, 23.7, 23.8 | -6% |
+| bulks, p50 in ms | 36, 38, 39 | 26, 22, 21 | -42% |
+| bulks, p99 in ms | 58, 62, 61 | 50, 40, 43 | -30% |
+| the cut's age, p99 in ms | 356, 356, 357 | 306, 307, 305 | -14% |
+| the nodes' cores | 8.3, 8.8, 9.0 | 9.7, 8.3, 8.2 | -5% |
+| `explosion`: 15 aggregates, p50 in ms | 44, 41, 36 | 38, 46, 35 | -7% |
+| the slowest of them, in ms | 1,637, 931, 1,409 | 656, 760, 70 | -53% |
+| 6 exports, p50 in ms | 1,438, 1,361, 1,186 | 1,351, **19,942**, 1,126 | -1% |
+| the slowest of them, in ms | 2,421, 2,437, 2,239 | 2,413, **21,708**, 1,996 | 0% |
+| bulks, p50 in ms | 38, 34, 34 | 21, **176**, 18 | -38% |
+| bulks, p99 in ms | 151, 140, 185 | 124, **705**, 127 | -16% |
+| the cut's age, p99 in ms | 354, 391, 439 | 395, **836**, 359 | +1% |
+| the nodes' cores | 8.9, 7.2, 7.4 | 7.3, **16.2**, 6.0 | -1% |
+
+**On `standard` we see no cost.** Bulks were quicker and cuts younger in every pair. We did not time which change did that. For joins and cores the ranges overlap, so we claim no gain.
+79faffc7 lost the first pair, from which the host withheld 191 and 108 CPU-seconds, against 1 to 23 in the other runs.
+
+**One run of `explosion` fell off a cliff, which the medians hide.** Its exports took 15 times as long, and the nodes used more than twice the CPU. The host withheld only 7 seconds from it, and the seed was that of the other runs.
+Its aggregates stayed quick, so the trouble seems to lie with exports. No profile or log was kept, and the cause is not known. One run in three against none in three does not show that the fixes brought it.
+To look for it, repeat that command on both commits with `--dir` and `--samples`, and see whether the slow exports go by the join index, and how long the collector runs.
+
+`slice` was not timed.

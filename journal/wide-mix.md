@@ -1,0 +1,23 @@
+# The wide mix
+
+The engine was tuned on Harborline's few queries, and BI tools send many other shapes. [The wide mix](../docs/internals/benchmark.md#the-wide-mix) is there so that speed work can be measured against those too.
+**It has no figures yet.**
+
+## One class for every schema
+
+[`WideMix`](../harness/src/main/java/io/cutline/harness/workload/WideMix.java) spells ten shapes for any schema that joins facts to dimensions. So Harborline, `rides`, `helpdesk` and `bank` share them.
+Only DuckDB checks their answers, so they cannot yet be checked on `full`.
+
+## What went wrong
+
+- **Rounding.** A first version rounded a mean with `round()`, and one `spread` answer on `rides` differed from DuckDB's. Presumably that was because PostgreSQL rounds a double's half to even, and DuckDB away from zero.
+  The rows were not kept, so this is unconfirmed. The query now uses `floor`, and the audit prints both answers.
+- **The tests' rates.** They first offered 15 to 20 joins a second. Cold nodes on shared cores answered those in up to 1.8 s, near the 2 s at which they refuse. So before the tests landed, their rates were set to 4 and 6.
+
+## A first timing, which failed
+
+We tried 79faffc7 on `standard`, at 10 joins a second beside 20,000 writes, and then each shape alone ([the commands](../results/wide-mix.txt)). We expected 125 s a run, and both runs were stopped at a limit of 170 s.
+The host withheld 2,499 and 2,057 CPU-seconds from them, more than it gave, so their timings would have been of no use. That is probably why they were late, but a slow shape or a slow check is not ruled out.
+The script printed only at its end, so we have no verdict on their answers either. Next time, print each step's lines as it ends.
+
+Still to be measured: the mix on `slice` beside the writes, from about 2 joins a second and with checked answers, and each shape's CPU time alone.
