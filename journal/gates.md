@@ -132,5 +132,8 @@ Other seeds finish the upgrade at a different time on each node. None is torn. O
 On real processes, `promise_check.py` held every promise that it exercised under suspended, stopping, jumping and wild clocks (seed 27601: 67,043 writes, 4,726 answers), and `rolling_upgrade.py` passed from 09c368c4.
 The planted `numbers-at-opening` is for real nodes too, but has not been run there.
 
+**A bug that only the longer run of seeds found.** Routes were chosen afresh for each call. A relay that took its branch back between a closing and its opening had no readings from below, so the round was lost. A cut that was queued for its deputy was never sent.
+Among small nodes, the two together gave a cut of 1.6 s in a healthy cluster (seed 93 of the upgrade's story). Now a round keeps its routes, and a cut is routed with the beat that carries it.
+
 Two older tests had passed by the luck of their random stream, which any new message shifts. `CutRetentionTest` wrote at random times, and needed at most 20 writes in 15 s. It now writes once a second. The other showed [bug 277](bugs/277-takeover-by-chance.md).
 A third looked at cuts once a second, and so had missed a peak of 4.1 s against its limit of 4. The assembler now stops waiting for a whole round a quarter of a second sooner.

@@ -1,5 +1,6 @@
 package io.cutline.cut;
 
+import java.util.ArrayList;
 import io.cutline.cluster.data.ReplyGates;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.metadata.ClusterState;
@@ -86,6 +87,10 @@ final class Assembler {
     private final Set<UUID> unprovenGroups = new LinkedHashSet<>();
     private final Bracketing.Rounds bracketed = new Bracketing.Rounds();
     private final Deque<Round> rounds = new ArrayDeque<>();
+
+    /** The cuts that the next beat spreads. They take its routes, since one that has been given up gets no more beats. */
+    private final List<DatedCut> settled = new ArrayList<>();
+
     private Ledger ledger;
     /** A node may come to lead the metadata before its own catalog has caught up with it. */
     private CompletableFuture<ClusterState> catalogCaughtUp;
@@ -183,6 +188,8 @@ final class Assembler {
     }
 
     private void beat(List<String> nodes) {
+        settled.forEach(cut -> branches.publish(nodes, cut.cut(), cut.beforeNanos()));
+        settled.clear();
         branches.beat(nodes, troubles, branches.beatEvery().toNanos() * 7 / 10);
     }
 
@@ -368,7 +375,7 @@ final class Assembler {
     private void spreadOnceSettled(Cut cut, long instant) {
         scheduler.schedule(
                 Duration.ofNanos(SETTLED_NANOS - Math.min(gates.now() - instant, SETTLED_NANOS)),
-                () -> branches.publish(List.copyOf(catalog.state().nodes().keySet()), cut, instant));
+                () -> settled.add(new DatedCut(cut, instant)));
     }
 
     private Ledger pruned(Ledger full) {

@@ -41,6 +41,8 @@ final class Branches {
     /** How long a head that returns probes its branch beside its deputy. A cut is younger than this when it is published. */
     private static final Duration HAND_OVER = Duration.ofSeconds(1);
 
+    private record Routing(List<String> nodes, List<Tree.Branch> branches, long atNanos) {}
+
     private final Transport transport;
     private final Scheduler scheduler;
     private final PeerHealth health;
@@ -49,6 +51,7 @@ final class Branches {
     private final ReplyGates gates;
 
     private Timings timings = Timings.DEFAULT;
+    private Optional<Routing> lastClosing = Optional.empty();
     private final Map<String, Link> links = new ConcurrentHashMap<>();
 
     Branches(
@@ -76,7 +79,16 @@ final class Branches {
         return gates.areInForce() ? timings.beat() : Bracketing.beat(timings);
     }
 
+    /** A gate is opened by the routes that closed it, since another relay would have no readings from below to ask about. */
     List<Tree.Branch> branches(List<String> nodes) {
+        return lastClosing
+                .filter(last -> scheduler.nanoTime() - last.atNanos() < beatEvery().toNanos())
+                .filter(last -> last.nodes().equals(nodes))
+                .map(Routing::branches)
+                .orElseGet(() -> chooseBranches(nodes));
+    }
+
+    private List<Tree.Branch> chooseBranches(List<String> nodes) {
         return tree.branches(nodes).stream()
                 .flatMap(branch -> routes(branch).stream())
                 .toList();
@@ -245,8 +257,10 @@ final class Branches {
 
     /** Has these nodes close a round's gate, as {@link Closing#of}. */
     CompletableFuture<CutCalls.Turnout> close(List<String> nodes, ReplyGates.Gate gate, long graceNanos) {
+        List<Tree.Branch> branches = chooseBranches(nodes);
+        lastClosing = Optional.of(new Routing(nodes, branches, scheduler.nanoTime()));
         List<Closing.Child> children = new ArrayList<>();
-        for (Tree.Branch branch : branches(nodes)) {
+        for (Tree.Branch branch : branches) {
             Link link = link(branch.head());
             children.add(new Closing.Child(
                     link,
