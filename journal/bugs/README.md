@@ -118,6 +118,7 @@ Any clock may jump or stop, the monotonic one too.
 - 253: [A deposed leader whose clock had stood still granted leases](253-suspended-leader-grants-leases.md)
 - 261: [A leader's time could run backwards](261-leader-time-ran-backwards.md)
 - 276: [An answer was older than `max_staleness` allowed](276-age-over-max-staleness.md)
+- 371: [A node whose clocks stood still understated a cut's age](371-standing-clock.md)
 - [Two clock faults that cancel can tear a cut (K16)](k16-clock-faults-that-cancel.md)
 
 ## A read has one cut, and a name means what it meant then

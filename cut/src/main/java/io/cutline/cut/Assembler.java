@@ -1,6 +1,5 @@
 package io.cutline.cut;
 
-import java.util.ArrayList;
 import io.cutline.cluster.data.ReplyGates;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.metadata.ClusterState;
@@ -11,6 +10,7 @@ import io.cutline.metadata.MetadataView;
 import io.cutline.metadata.Timings;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -82,7 +82,8 @@ final class Branches {
     /** A gate is opened by the routes that closed it, since another relay would have no readings from below to ask about. */
     List<Tree.Branch> branches(List<String> nodes) {
         return lastClosing
-                .filter(last -> scheduler.nanoTime() - last.atNanos() < beatEvery().toNanos())
+                .filter(last ->
+                        scheduler.nanoTime() - last.atNanos() < beatEvery().toNanos())
                 .filter(last -> last.nodes().equals(nodes))
                 .map(Routing::branches)
                 .orElseGet(() -> chooseBranches(nodes));

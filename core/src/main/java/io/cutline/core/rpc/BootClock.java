@@ -8,6 +8,7 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * A monotonic clock that, on Linux, goes on while the machine is suspended. {@link System#nanoTime} stands still then, so by it a
@@ -17,6 +18,7 @@ import java.util.concurrent.TimeUnit;
 public final class BootClock {
     private static final boolean LINUX = System.getProperty("os.name").equals("Linux");
     private static final int CLOCK_BOOTTIME = 7;
+    private static final AtomicLong LAST = new AtomicLong(Long.MIN_VALUE);
 
     private BootClock() {}
 
@@ -29,7 +31,15 @@ public final class BootClock {
                         Linker.Option.critical(true));
     }
 
+    /**
+     * Each reading is above all earlier ones of this process, even while the machine's clock stands still. Callers tell which of two events
+     * came first by their readings, and with equal ones an old reply would pass for a new one.
+     */
     public static long nanoTime() {
+        return LAST.accumulateAndGet(read(), (last, read) -> Math.max(last + 1, read));
+    }
+
+    private static long read() {
         if (!LINUX) {
             return System.nanoTime();
         }
