@@ -24,12 +24,16 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 
 /**
  * No statement or document may end a node that has a heap of 1 GB. For a longer hunt, set {@code -Dhungry.seed} and {@code
  * -Dhungry.rounds}, and perhaps {@code -Dhungry.connections}.
  */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class HungryTest {
     private static final int NODES = 3;
     private static final int TINY_ROWS = 5_000;
@@ -225,8 +229,9 @@ class HungryTest {
         }
     }
 
-    /** Each value has 131,000 digits, and takes tens of milliseconds to write out. */
+    /** Each value has 131,000 digits, and takes tens of milliseconds to write out. It goes first, while no other test's work holds memory. */
     @Test
+    @Order(0)
     void aTimeoutEndsTheWritingOfOneRow() {
         String query =
                 "SELECT x" + ", x".repeat(600) + " FROM (SELECT max(7e131000 / 3 + n) AS x FROM tiny WHERE n = 1) t";

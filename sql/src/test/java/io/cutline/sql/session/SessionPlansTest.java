@@ -74,7 +74,8 @@ class SessionPlansTest extends OneSession {
         run("ROLLBACK");
         fails(QUERY, ErrorCode.UNAVAILABLE);
         fails("SELECT column_name FROM information_schema.columns", ErrorCode.UNAVAILABLE);
-        run("SELECT 1; SELECT trouble FROM cutline.cuts");
+        fails("SELECT trouble FROM cutline.cuts", ErrorCode.UNAVAILABLE);
+        run("SELECT 1");
     }
 
     @Test

@@ -77,7 +77,8 @@ final class IndexLife {
             notebook.creations().readLock().unlock();
         }
         while (fields < FIELDS && !notebook.isOver()) {
-            String mapping = "{\"properties\": {\"f%d\": {\"type\": \"long\"}}}".formatted(fields);
+            String mapping =
+                    "{\"properties\": {\"f%d\": {\"type\": \"long\", \"ignore_malformed\": true}}}".formatted(fields);
             if (expect("new fields", untilClear("PUT", "/_mapping", mapping), RestClient.Response::ok)) {
                 fields++;
                 IntStream.range(0, WRITES_PER_FIELD).forEach(_ -> write());
