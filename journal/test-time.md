@@ -39,3 +39,17 @@ Each test that needed OpenSearch copied its jars again, in place, under any that
 ## Five JVMs
 
 The acceptance tests had grown to 31 minutes in four JVMs on 16 cores, beside 25 for the other modules. So up to five now run side by side.
+
+## One queue of jobs
+
+At 09c368c4 CI took 31 minutes on 32 cores: modules waited for one another, ten fault checks ran in turn, and the guards began last. The aim for the queue was 15, and it is missed.
+Its one full run, at 79faffc7, took 31 minutes on 28 cores, for 285 jobs and 3,883 tests. It checks more: a rolling upgrade, saved folders of every format, and a tenth of the fixed reproductions.
+
+That run had no recorded cost for any acceptance class, so each was charged 2.4 cores and only one fitted a bay. Small jobs filled the gaps, and those that need a whole bay waited for one to drain. Such jobs now go first, and the costs are recorded. Neither has been timed.
+The simulations alone keep bays full for long: `CutSimulationTest` took 778 s of four cores.
+
+It failed seven tests. Five had plain causes: a stuck cut in one simulated upgrade, three metrics without help, and three tests that still expected what had just been refused on purpose.
+`HungryTest` got 53200 in place of a timeout while other work held the memory. That work is presumably its earlier tests', so the case now runs first.
+`earlier_build_opens_a_later_folder.py c8af770` had been ported wrongly from `OlderBuildTest`: it looked for the refusal in the old host's log, where that test had read this build's own output.
+
+**`EndlessExpressionTest` on one core.** A dump showed one carrier, busy with tasks that had yielded, and six threads that had never begun. A real node reserves spare carriers, and test JVMs did not. With 16 it passes on one core in 4 s.

@@ -24,8 +24,10 @@ def node(build: str, name: str, data: str) -> list[str]:
 
 
 def must_be_refused(guest: str) -> None:
-    log, deadline = Path(c.dir, "n0.log"), time.time() + 60
-    with subprocess.Popen(node(guest, "guest", f"{c.dir}/guest"), env=SMALL, stderr=subprocess.DEVNULL) as process:
+    """This build says why, whether it is the host or the guest. A host as old as c8af770 logs nothing."""
+    said, deadline = Path(c.dir, "guest.log"), time.time() + 60
+    log, command = said if guest == PRODUCT else Path(c.dir, "n0.log"), node(guest, "guest", f"{c.dir}/guest")
+    with said.open("w") as out, subprocess.Popen(command, env=SMALL, stdout=out, stderr=out) as process:
         while "speaks version" not in log.read_text() and time.time() < deadline:
             time.sleep(0.5)
         process.kill()
