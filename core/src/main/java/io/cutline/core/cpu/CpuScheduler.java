@@ -195,6 +195,11 @@ public final class CpuScheduler {
         return background ? Priority.BACKGROUND : Priority.NORMAL;
     }
 
+    /** The team for work that the caller starts. */
+    public static Team inheritedTeam() {
+        return CURRENT.isBound() ? CURRENT.get().task.team() : Team.NOBODY;
+    }
+
     /** For how long the calling thread, which must be a task's, has had a core in all. */
     public static long heldNanos() {
         Runner runner = CURRENT.get();

@@ -5,10 +5,21 @@ import java.util.concurrent.atomic.AtomicLong;
 /** Work whose CPU time is added up, over however many threads it has. Thread-safe. */
 public final class Task {
     private final AtomicLong usedNanos = new AtomicLong();
+    private final Team team;
     private volatile Priority priority;
 
+    /** One that is no team's. */
     public Task(Priority priority) {
+        this(priority, Team.NOBODY);
+    }
+
+    public Task(Priority priority, Team team) {
         this.priority = priority;
+        this.team = team;
+    }
+
+    public Team team() {
+        return team;
     }
 
     public Priority priority() {

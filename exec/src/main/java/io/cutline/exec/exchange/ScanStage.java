@@ -5,6 +5,7 @@ import io.cutline.core.ErrorCode;
 import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.cpu.Priority;
 import io.cutline.core.cpu.QueueDelay;
+import io.cutline.core.cpu.Team;
 import io.cutline.core.memory.Memory;
 import io.cutline.exec.admission.QueueDelays;
 import io.cutline.exec.task.Packed;
@@ -67,6 +68,8 @@ final class ScanStage implements Stage<Packed> {
     /** Such a scan is meant to wait, so it is never overdue, and its times say nothing of its workers. */
     private final boolean background;
 
+    private final Optional<Team> team;
+
     /** As of when the splits last got their nodes. */
     private IndexInfo index;
 
@@ -87,6 +90,7 @@ final class ScanStage implements Stage<Packed> {
         this.fragmentHolders = fragmentHolders;
         this.above = above;
         background = above.map(ScanRequest::priority).orElseGet(CpuScheduler::inheritedPriority) == Priority.BACKGROUND;
+        team = above.map(ScanRequest::team).orElseGet(() -> Optional.of(CpuScheduler.inheritedTeam()));
         index = job.index();
         latency = exchanges.latency(job.shape());
         above.ifPresent(request -> timeout = Duration.ofMillis(request.timeoutMillis()));
@@ -172,7 +176,8 @@ final class ScanStage implements Stage<Packed> {
                 mayDecline,
                 job.memoryLimit(),
                 job.fetchedAt(cursors),
-                Optional.of(job.patienceMillis().getAsLong()));
+                Optional.of(job.patienceMillis().getAsLong()),
+                team);
         // A worker keeps a large fragment to the end, so that more splits can follow it there without a second copy.
         if (job.isLarge()) {
             fragmentHolders.add(holder);

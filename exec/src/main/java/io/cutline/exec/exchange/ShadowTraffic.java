@@ -105,6 +105,7 @@ final class ShadowTraffic {
                         true,
                         job.memoryLimit(),
                         job.fetchedAt(cursors),
+                        Optional.empty(),
                         Optional.empty());
                 exchanges
                         .transport

@@ -2,6 +2,7 @@ package io.cutline.exec.task;
 
 import io.cutline.core.access.Limit;
 import io.cutline.core.cpu.Priority;
+import io.cutline.core.cpu.Team;
 import io.cutline.core.wire.Added;
 import io.cutline.core.wire.Since;
 import io.cutline.plan.physical.ShardCursor;
@@ -24,6 +25,7 @@ import java.util.concurrent.TimeUnit;
  * @param memoryLimit what the caller's role lets the query hold on each node
  * @param fetched for a {@link ByNumbers.Fetch}, the numbers of each of these shards
  * @param patienceMillis how much longer the query may wait for what is being built. Empty for as long as that is worth it
+ * @param team whose share of the cores the work counts against
  */
 public record ScanRequest(
         UUID scan,
@@ -37,7 +39,8 @@ public record ScanRequest(
         @Added(tag = 0, skippable = true) boolean mayDecline,
         @Added(tag = 9, skippable = true) Optional<Limit> memoryLimit,
         @Added(tag = 10) List<NumberSet> fetched,
-        @Since(8) @Added(tag = 11, skippable = true) Optional<Long> patienceMillis) {
+        @Since(8) @Added(tag = 11, skippable = true) Optional<Long> patienceMillis,
+        @Since(9) @Added(tag = 12, skippable = true) Optional<Team> team) {
     /** A page is at most this share of what its query may hold. */
     public static final int PAGES_PER_QUERY = 128;
 

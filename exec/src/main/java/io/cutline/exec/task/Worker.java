@@ -6,6 +6,7 @@ import io.cutline.core.ErrorCode;
 import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.cpu.Effort;
 import io.cutline.core.cpu.Task;
+import io.cutline.core.cpu.Team;
 import io.cutline.core.memory.Memory;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Scheduler;
@@ -111,7 +112,7 @@ public final class Worker implements AutoCloseable {
             return CompletableFuture.failedFuture(
                     ErrorCode.OVERLOADED.error("too many large scans wait at this node; try again shortly"));
         }
-        cpu.start(new Task(request.priority()), () -> {
+        cpu.start(new Task(request.priority(), request.team().orElse(Team.NOBODY)), () -> {
             queued.close();
             answer(request, arrivedNanos, staysHere, reply, reply::isDone);
         });

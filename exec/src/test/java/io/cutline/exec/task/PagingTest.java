@@ -136,6 +136,7 @@ class PagingTest {
                 false,
                 Optional.empty(),
                 List.of(),
+                Optional.empty(),
                 Optional.empty());
         try (Readers readers = Readers.open((_, _, shard) -> Optional.of(shards.get(shard)), TARGET, cursors)) {
             return CompletableFuture.supplyAsync(

@@ -124,6 +124,7 @@ class ScanTaskTest {
                 mayDecline,
                 Optional.empty(),
                 List.of(),
+                Optional.empty(),
                 Optional.empty());
         try (ShardStore store = new LuceneShardStore(System::nanoTime);
                 Shard shard = store.open(folder, new ShardStore.Settings(TARGET.index(), 0, 0, 1), _ -> {});
