@@ -235,6 +235,7 @@ public final class ClusterNode implements AutoCloseable {
                         config.writeLease(),
                         config.tls().isPresent()),
                 new ReplicaCalls(transport),
+                discovery::runningAmong,
                 statusCollector,
                 documents,
                 config.writeLease()));

@@ -123,6 +123,26 @@ class TwoHistoriesTest {
     }
 
     @Test
+    void aNodeThatRunsButHasYetToJoinIsNotTakenForGone() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 3).start(0, 1, 2, 3)) {
+            cluster.awaitGreen();
+            Files.delete(cluster.folder(3, ForgottenStartTest.createUnstarted(cluster, "a", 3)));
+            cluster.awaitGreen();
+            cluster.write("a", 10);
+            // As in the midst of a crossing: no call by name reaches it, and no greeting shows it to be a stranger.
+            cluster.node(3).transport().joinHistory(-1);
+            eventually().until(() -> !cluster.state().isUp("n3"));
+
+            assertThatThrownBy(cluster.admin().acceptDataLoss("a")::join).hasMessageContaining("[n3] may still have");
+
+            cluster.node(3).transport().joinHistory(cluster.state().history().id());
+            eventually().until(() -> cluster.state().isUp("n3"));
+            cluster.awaitGreen();
+            cluster.assertNothingLost("a");
+        }
+    }
+
+    @Test
     void metadataThatHasGoneBackStaysRedUntilTheOverrideThoughItsWitnessLeaves() throws IOException {
         try (TestCluster cluster = new TestCluster(root, 3).start(0, 1, 2, 3)) {
             cluster.awaitGreen();

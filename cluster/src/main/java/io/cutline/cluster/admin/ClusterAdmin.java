@@ -23,6 +23,7 @@ import io.cutline.metadata.Health;
 import io.cutline.metadata.IndexInfo;
 import io.cutline.metadata.IndexSettings;
 import io.cutline.metadata.IndexTemplate;
+import io.cutline.metadata.NodeInfo;
 import io.cutline.metadata.ViewChange;
 import io.cutline.raft.RaftReplica;
 import java.security.SecureRandom;
@@ -71,6 +72,7 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
     private final MetadataClient metadata;
     private final Action rescueMetadata;
     private final ReplicaCalls replicas;
+    private final Function<List<NodeInfo>, CompletableFuture<Set<String>>> runningAmong;
     private final StatusCollector statusCollector;
     private final Documents documents;
     private final Duration writeLease;
@@ -80,12 +82,14 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
             MetadataClient metadata,
             Action rescueMetadata,
             ReplicaCalls replicas,
+            Function<List<NodeInfo>, CompletableFuture<Set<String>>> runningAmong,
             StatusCollector statusCollector,
             Documents documents,
             Duration writeLease) {
         this.metadata = metadata;
         this.rescueMetadata = rescueMetadata;
         this.replicas = replicas;
+        this.runningAmong = runningAmong;
         this.statusCollector = statusCollector;
         this.documents = documents;
         this.writeLease = writeLease;
@@ -377,12 +381,8 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
     }
 
     private Loss decide(String name) throws InterruptedException, ExecutionException {
-        Survey survey = awaitDecided(
-                () -> {
-                    ClusterState now = metadata.syncPatiently().get();
-                    return new Survey(now, true, askPromptly(now.nodes().keySet()));
-                },
-                now -> now.requireIndex(name).groups());
+        Survey survey =
+                awaitDecided(this::surveyAll, now -> now.requireIndex(name).groups());
         long surveyedNanos = BootClock.nanoTime();
         IndexInfo index = survey.state().requireIndex(name);
         List<GroupChange> changes = new Losses(survey, index, new SecureRandom()).changes();
@@ -394,6 +394,16 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
         // A leader that has lost its majority during the survey is sent nothing, for its log would keep it.
         metadata.syncPatiently().get();
         return new Loss(new Command.AcceptLoss(name, changes, absent), survey, surveyedNanos);
+    }
+
+    /** A node that is starting, or crossing from another history, is listed as down and takes no call by name. It is not gone. */
+    private Survey surveyAll() throws InterruptedException, ExecutionException {
+        List<NodeInfo> down = metadata.syncPatiently().get().nodes().values().stream()
+                .filter(node -> !node.up())
+                .toList();
+        Set<String> greeted = runningAmong.apply(down).get();
+        ClusterState now = metadata.syncPatiently().get();
+        return new Survey(now, true, true, askPromptly(now.nodes().keySet()), greeted);
     }
 
     private void carryOut(Loss loss, Command.AcceptLoss entry) throws InterruptedException, ExecutionException {

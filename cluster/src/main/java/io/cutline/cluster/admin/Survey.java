@@ -12,6 +12,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -19,8 +20,18 @@ import java.util.stream.Stream;
  *
  * @param current whether the metadata's leader vouched for {@code state}
  * @param leased whether {@code state} surely has no index whose deletion had been acknowledged
+ * @param greeted nodes that were listed as down, and that answered a greeting just before
  */
-record Survey(ClusterState state, boolean current, boolean leased, Map<String, ReplicaCalls.NodeReport> reports) {
+record Survey(
+        ClusterState state,
+        boolean current,
+        boolean leased,
+        Map<String, ReplicaCalls.NodeReport> reports,
+        Set<String> greeted) {
+    Survey(ClusterState state, boolean current, boolean leased, Map<String, ReplicaCalls.NodeReport> reports) {
+        this(state, current, leased, reports, Set.of());
+    }
+
     /** By a node whose lease is not in question, or has no bearing. */
     Survey(ClusterState state, boolean current, Map<String, ReplicaCalls.NodeReport> reports) {
         this(state, current, true, reports);
@@ -117,7 +128,9 @@ record Survey(ClusterState state, boolean current, boolean leased, Map<String, R
             return List.of();
         }
         return group.hosts().stream()
-                .filter(node -> reports.containsKey(node) || (current && (state.isUp(node) || runsOutside(node))))
+                .filter(node -> reports.containsKey(node)
+                        || greeted.contains(node)
+                        || (current && (state.isUp(node) || runsOutside(node))))
                 .filter(node -> report(group, node)
                                 .filter(report -> isDecided(report) && !isAboutToJoin(node, report))
                                 .isEmpty()

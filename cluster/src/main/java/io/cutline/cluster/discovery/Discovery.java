@@ -286,6 +286,18 @@ public final class Discovery implements AutoCloseable {
         return roster.map(greetings::successorsTo).orElse(List.of());
     }
 
+    /** Those of these nodes that answer a greeting as members of this cluster. A node does so in any history, and before it has joined. */
+    public CompletableFuture<Set<String>> runningAmong(List<NodeInfo> nodes) {
+        return greeter.greet(nodes.stream().map(NodeInfo::transport).toList())
+                .thenApply(answers -> nodes.stream()
+                        .filter(node -> answers.get(node.transport())
+                                .filter(answer -> answer.name().equals(node.name())
+                                        && answer.cluster().equals(roster.map(Roster::cluster)))
+                                .isPresent())
+                        .map(NodeInfo::name)
+                        .collect(Collectors.toSet()));
+    }
+
     /** The nodes of this history that have greeted this one, and that no state has listed since. */
     public Set<String> greeters() {
         return addressBook.greeters();

@@ -94,20 +94,24 @@ public final class Histories implements AutoCloseable {
     }
 
     private void look() {
-        long start = thread.nanoTime();
         Optional<Stranger> successor = discovery.successors().stream().findFirst();
         if (successor.isEmpty() || client.leader().isPresent()) {
             objection = UNJUDGED;
             thread.schedule(LOOK_EVERY, this::look);
             return;
         }
+        long restNanos = 0;
         try {
-            joinIfNothingIsDropped(currentStateOf(successor.get()));
+            // Waiting for their leader is no work. An override waits for this node, and would give up on one that
+            // rested for it.
+            ClusterState theirs = currentStateOf(successor.get());
+            long start = thread.nanoTime();
+            joinIfNothingIsDropped(theirs);
+            restNanos = (thread.nanoTime() - start) * REST_PER_WORK;
         } catch (IOException | RuntimeException e) {
             LOG.debug(
                     "Could not compare histories with node {}", successor.get().name(), e);
         }
-        long restNanos = (thread.nanoTime() - start) * REST_PER_WORK;
         thread.schedule(
                 Duration.ofNanos(Math.clamp(restNanos, LEAST_REST.toNanos(), LONGEST_REST.toNanos())), this::look);
     }

@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -81,6 +82,7 @@ class FoundersTest {
                     client,
                     () -> {},
                     new ReplicaCalls(leader),
+                    _ -> CompletableFuture.completedFuture(Set.of()),
                     new StatusCollector(leader, scheduler),
                     new Documents(leader, scheduler, new PeerHealth(leader, scheduler), client),
                     NodeConfig.WRITE_LEASE)) {

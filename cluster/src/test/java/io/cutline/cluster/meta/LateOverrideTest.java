@@ -25,6 +25,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -108,6 +109,7 @@ class LateOverrideTest {
                 client,
                 () -> {},
                 new ReplicaCalls(leader),
+                _ -> CompletableFuture.completedFuture(Set.of()),
                 new StatusCollector(leader, scheduler),
                 new Documents(leader, scheduler, new PeerHealth(leader, scheduler), client),
                 NodeConfig.WRITE_LEASE);
