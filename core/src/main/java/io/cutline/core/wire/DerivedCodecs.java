@@ -67,7 +67,7 @@ final class DerivedCodecs {
 
         Deferred(Class<?> type) {
             this.type = type;
-            since = WireLevel.of(type);
+            since = WireLevel.neededFor(type);
         }
 
         private Codec<Object> derived() {

@@ -21,7 +21,7 @@ final class EnumCodec<E extends Enum<E>> implements Codec<E> {
         byTag = new Object[Collections.max(tags.values()) + 1];
         tags.forEach((constant, tag) -> byTag[tag] = constant);
         sinceByTag = new int[byTag.length];
-        constants.forEach((tag, field) -> sinceByTag[tag] = WireLevel.of(field));
+        constants.forEach((tag, field) -> sinceByTag[tag] = WireLevel.neededFor(field));
     }
 
     @Override

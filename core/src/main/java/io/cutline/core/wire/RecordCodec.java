@@ -75,7 +75,7 @@ final class RecordCodec implements Codec<Object> {
                 Object empty = field.codec().decode(new byte[1]);
                 byTag.put(
                         mark.tag(),
-                        new AddedField(mark.tag(), mark.skippable(), WireLevel.of(component), field, empty));
+                        new AddedField(mark.tag(), mark.skippable(), WireLevel.neededFor(component), field, empty));
             }
         }
         original = inOrder.toArray(Field[]::new);

@@ -13,4 +13,10 @@ import java.lang.annotation.Target;
 @Target({ElementType.TYPE, ElementType.FIELD, ElementType.RECORD_COMPONENT})
 public @interface Since {
     int value();
+
+    /**
+     * Whether it is encoded below its level too, so that it protects a cluster whose upgrade is not finished. No earlier build may need to
+     * read it: it is a skippable field of a message, or is sent only where an earlier build's refusal does no harm.
+     */
+    boolean early() default false;
 }

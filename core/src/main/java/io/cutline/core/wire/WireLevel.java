@@ -24,6 +24,7 @@ public final class WireLevel {
 
     private final AtomicInteger inForce;
     private final int newest;
+    private volatile boolean hasEarlierPeer;
 
     /** For tests that play several builds. Codecs go by {@link #ofProcess} alone. */
     public WireLevel(int inForce, int newest) {
@@ -38,6 +39,7 @@ public final class WireLevel {
     /** For a process that is about to become a node. Its folder and its peers then raise the level. Any other has the newest. */
     public static void startProcessAt(int level) {
         OF_PROCESS.inForce.set(level);
+        OF_PROCESS.hasEarlierPeer = false;
     }
 
     /** Whether this process may send and store what came with that level. Once true, it stays so. */
@@ -49,6 +51,12 @@ public final class WireLevel {
     public static int of(AnnotatedElement member) {
         Since since = member.getAnnotation(Since.class);
         return since == null ? OLDEST : since.value();
+    }
+
+    /** The least level at which it may be encoded. */
+    static int neededFor(AnnotatedElement member) {
+        Since since = member.getAnnotation(Since.class);
+        return since == null || since.early() ? OLDEST : since.value();
     }
 
     /** Throws UNSUPPORTED below that level. */
@@ -77,6 +85,19 @@ public final class WireLevel {
     /** The highest that the build knows. */
     public int newest() {
         return newest;
+    }
+
+    /**
+     * Whether every running node's build has that level, as far as this node has heard. Unlike the level in force it may fall, or be wrong
+     * for a moment. So it only chooses between calls that are {@link Since#early} and those that they replace.
+     */
+    public boolean isKnownToAll(int level) {
+        return level <= inForce() || (level <= newest && !hasEarlierPeer);
+    }
+
+    /** Takes in whether some node is running a build whose newest level is the one in force. */
+    public void noteEarlierPeer(boolean runs) {
+        hasEarlierPeer = runs;
     }
 
     /** Takes in that the cluster has reached this level. One that the build does not know is passed over: peers refuse it then. */
