@@ -38,6 +38,7 @@ final class PeerClocks {
     private final LostTime lost;
     private final Map<Long, Witness> byClock = new HashMap<>();
     private volatile long vouchedNanos = Long.MIN_VALUE;
+    private final LatestTwo twice = new LatestTwo();
     private long steppedNanos = Long.MIN_VALUE;
 
     PeerClocks(LostTime lost) {
@@ -47,6 +48,16 @@ final class PeerClocks {
     /** Any time that was lost before this reading is known. From any thread. */
     long vouchedNanos() {
         return vouchedNanos;
+    }
+
+    /** The same, even if one peer has stood still together with this node. */
+    long vouchedTwiceNanos() {
+        return twice.byAtLeast(2);
+    }
+
+    /** For when no second peer answers that has been known all along. */
+    void makeDoWithOne() {
+        twice.raiseSecondTo(vouchedNanos);
     }
 
     void hear(ClockReading reading, long nowNanos) {
@@ -60,7 +71,8 @@ final class PeerClocks {
         boolean hasGained = least - LostTime.LEAST_NANOS > witness.leadNanos;
         if (hasGained) {
             long gain = least - witness.leadNanos;
-            lost.add(vouchedNanos, nowNanos, most - witness.leadNanos + witness.errorNanos);
+            // The peer that has vouched last may have stood still too.
+lost.add(Math.min(vouchedNanos, vouchedTwiceNanos()), nowNanos, most - witness.leadNanos + witness.errorNanos);
             steppedNanos = nowNanos;
             // Or each of them would tell of the same stop.
             byClock.values().forEach(other -> other.leadNanos += gain);
@@ -72,6 +84,9 @@ final class PeerClocks {
         witness.quickestNanos = Math.min(witness.quickestNanos, most - least);
         if (witness.sinceNanos <= vouchedNanos) {
             vouchedNanos = Math.max(vouchedNanos, reading.sentNanos());
+        }
+        if (witness.sinceNanos <= vouchedTwiceNanos()) {
+            twice.add(witness.node, reading.sentNanos());
         }
     }
 
@@ -85,6 +100,8 @@ final class PeerClocks {
             if (vouchedNanos == Long.MIN_VALUE) {
                 // Until now the node was alone, or had neither a cut nor a lease.
                 vouchedNanos = nowNanos;
+            } else if (vouchedTwiceNanos() == Long.MIN_VALUE) {
+                twice.raiseSecondTo(nowNanos);
             }
         }
         witness.heardNanos = nowNanos;

@@ -20,6 +20,9 @@ import java.util.stream.Stream;
 /**
  * Finds the time that this node's clock has missed, by its peers' clocks and by the wall clock. Every reply carries a reading, so a peer is probed
  * only for a caller that gets no reply otherwise. Callers share their probes. Thread-safe.
+ *
+ * <p>The nearest peer may share this node's host, and so its stops. A cluster whose metadata outlasts two failures therefore has two peers vouch
+ * for each {@link #check}.
  */
 public final class SecondClock implements OtherClocks {
     /** When callers have waited this long, more peers are asked. So a peer that turns slow or dies costs about this much, once. */
@@ -29,13 +32,14 @@ public final class SecondClock implements OtherClocks {
     private static final long MOST_WIDENING_GAP_NANOS = Duration.ofMillis(100).toNanos();
 
     private static final int WIDEN_BY = 3;
+private static final int VOTERS_FOR_TWO_FAILURES = 5;
 
     /** A caller that comes while probes are out shares the next ones, but does not wait for a distant peer to answer these. */
     private static final long MOST_SHARING_NANOS = Duration.ofMillis(2).toNanos();
 
     private static final long WRITE_OFF_AFTER_NANOS = Duration.ofMillis(400).toNanos();
 
-    private record Waiter(long beganNanos, long sinceNanos, long untilNanos, CompletableFuture<Void> vouched) {}
+    private record Waiter(long beganNanos, long sinceNanos, long untilNanos, int peers, CompletableFuture<Void> vouched) {}
 
     private final String self;
     private final PeerHealth health;
@@ -48,14 +52,16 @@ public final class SecondClock implements OtherClocks {
     private final List<Waiter> waiters = new ArrayList<>();
     private volatile long wallLeadNanos = Long.MAX_VALUE;
 
-    /** When the last task of a query was sent that has been answered. */
-    private volatile long taskSentNanos = Long.MIN_VALUE;
+    /** The tasks of queries that have been answered. */
+    private final LatestTwo tasks = new LatestTwo();
 
     /** Whether the last caller needed no probe. The next is then likely to need none, and sends any only when it has to wait. */
     private volatile boolean repliesCome;
 
     private volatile boolean outOfReach;
     private Optional<String> quickest = Optional.empty();
+    private Optional<String> runnerUp = Optional.empty();
+private int probedPeers;
     private long chosenNanos;
     private long probedNanos = Long.MIN_VALUE;
     private boolean widening;
@@ -112,28 +118,30 @@ public final class SecondClock implements OtherClocks {
     /** Takes the reading in each reply, before that reply's caller hears of it. */
     public void hear(ClockReading reading) {
         List<Waiter> served = List.of();
-        boolean othersWait;
+        int othersNeed;
         synchronized (this) {
-            boolean isFirst = !isVouched(reading.sentNanos());
+            boolean isFirst = !isVouched(reading.sentNanos(), 1);
+long twiceNanos = peers.vouchedTwiceNanos();
             peers.hear(reading, scheduler.nanoTime());
             outOfReach = false;
             if (reading.rpc().name().equals(Peer.PROBE.name())) {
                 // Of probes that went out together, each was sent a moment after the last.
                 if (isFirst && reading.sentNanos() > chosenNanos) {
-                    quickest = Optional.of(reading.node());
-                    chosenNanos = scheduler.nanoTime();
-                }
+                    runnerUp = runnerUp.equals(Optional.of(reading.node())) ? quickest : runnerUp;
+ quickest = Optional.of(reading.node());
+ chosenNanos = scheduler.nanoTime();
+} else if (twiceNanos < chosenNanos && peers.vouchedTwiceNanos() > twiceNanos && !quickest.equals(Optional.of(reading.node()))) {
+ runnerUp = Optional.of(reading.node());
+}
             } else if (reading.rpc().lane() == Rpc.Lane.QUERY) {
-                taskSentNanos = Math.max(taskSentNanos, reading.sentNanos());
+                tasks.add(reading.node(), reading.sentNanos());
             }
             if (!waiters.isEmpty()) {
-                served = take(waiter -> isVouched(waiter.beganNanos()));
+                served = take(waiter -> isVouched(waiter.beganNanos(), waiter.peers()));
             }
-            othersWait = waiters.stream().anyMatch(waiter -> waiter.beganNanos() > probedNanos);
-        }
-        if (othersWait) {
-            probeAfter(scheduler.nanoTime());
-        }
+            othersNeed = waiters.stream().filter(waiter -> waiter.beganNanos() > probedNanos).mapToInt(Waiter::peers).max().orElse(0);
+ }
+ if (othersNeed > 0) { probeAfter(scheduler.nanoTime(), othersNeed); }
         served.forEach(waiter -> waiter.vouched().complete(null));
     }
 
@@ -143,9 +151,9 @@ public final class SecondClock implements OtherClocks {
         return taken;
     }
 
-    private boolean isVouched(long nanos) {
-        return peers.vouchedNanos() >= nanos;
-    }
+    private boolean isVouched(long nanos, int byPeers) {
+ return peers.vouchedNanos() >= nanos && (byPeers == 1 || peers.vouchedTwiceNanos() >= nanos);
+}
 
     @Override
     public boolean areOutOfReach() {
@@ -158,22 +166,21 @@ public final class SecondClock implements OtherClocks {
             return Check.NONE;
         }
         long beganNanos = scheduler.nanoTime();
-        if (!repliesCome) {
-            probeAfter(beganNanos);
-        }
+        int needed = state.get().metadata().members().size() >= VOTERS_FOR_TWO_FAILURES ? 2 : 1;
+if (!repliesCome) { probeAfter(beganNanos, needed); }
         return patience -> {
-            repliesCome = taskSentNanos >= beganNanos;
-            return isVouched(beganNanos)
+            repliesCome = tasks.byAtLeast(needed) >= beganNanos;
+return isVouched(beganNanos, needed)
                     ? CompletableFuture.completedFuture(!byPeers.wasUnknownAt(beganNanos))
-                    : await(beganNanos, patience).thenApply(_ -> !byPeers.wasUnknownAt(beganNanos));
+                    : await(beganNanos, patience, needed).thenApply(_ -> !byPeers.wasUnknownAt(beganNanos));
         };
     }
 
     @Override
     public CompletableFuture<Boolean> vouchFor(long nanos, Duration patience) {
-        return isVouched(nanos) || isAlone()
+        return isVouched(nanos, 1) || isAlone()
                 ? CompletableFuture.completedFuture(true)
-                : await(nanos, patience).handle((_, failure) -> failure == null);
+                : await(nanos, patience, 1).handle((_, failure) -> failure == null);
     }
 
     /** Nothing can change in such a cluster while this node stands still. */
@@ -183,11 +190,11 @@ public final class SecondClock implements OtherClocks {
                 && known.nodes().keySet().stream().allMatch(node -> node.equals(self) || !known.isUp(node));
     }
 
-    private CompletableFuture<Void> await(long beganNanos, Duration patience) {
+    private CompletableFuture<Void> await(long beganNanos, Duration patience, int needed) {
         long now = scheduler.nanoTime();
-        Waiter waiter = new Waiter(beganNanos, now, now + patience.toNanos(), new CompletableFuture<>());
+        Waiter waiter = new Waiter(beganNanos, now, now + patience.toNanos(), needed, new CompletableFuture<>());
         synchronized (this) {
-            if (isVouched(beganNanos)) {
+            if (isVouched(beganNanos, needed)) {
                 return CompletableFuture.completedFuture(null);
             }
             waiters.add(waiter);
@@ -196,31 +203,41 @@ public final class SecondClock implements OtherClocks {
                 scheduler.schedule(WIDEN_AFTER, this::widen);
             }
         }
-        probeAfter(beganNanos);
-        return waiter.vouched();
+        probeAfter(beganNanos, needed);
+return waiter.vouched();
     }
 
-    private void probeAfter(long beganNanos) {
-        Optional<String> chosen;
+    private void probeAfter(long beganNanos, int needed) {
+        List<String> chosen;
         synchronized (this) {
             long now = scheduler.nanoTime();
-            if (probedNanos >= beganNanos || (!isVouched(probedNanos) && now - probedNanos < MOST_SHARING_NANOS)) {
+            boolean areShared = probedNanos >= beganNanos || (!isVouched(probedNanos, probedPeers) && now - probedNanos < MOST_SHARING_NANOS);
+            if (areShared && probedPeers >= needed) {
                 return;
             }
             probedNanos = now;
-            chosen = quickest.or(() -> peers.nodes().stream().findFirst());
+            probedPeers = needed;
+            chosen = Stream.concat(quickest.stream(), runnerUp.stream()).distinct().limit(needed).toList();
+            if (chosen.size() < needed) {
+                chosen = Stream.concat(chosen.stream(), peers.nodes().stream()).distinct().limit(needed).toList();
+            }
         }
         // Outside the lock, which the network's threads take.
-        chosen.map(health::peer).ifPresent(Peer::probeAfresh);
+        chosen.forEach(node -> health.peer(node).probeAfresh());
     }
 
     private void widen() {
         long now = scheduler.nanoTime();
         boolean alone = isAlone();
-        List<Waiter> ended;
+        List<Waiter> served;
+List<Waiter> ended;
         List<String> asked = new ArrayList<>();
         synchronized (this) {
-            ended = take(waiter -> alone || now >= waiter.untilNanos());
+            if (!waiters.isEmpty() && now - waiters.getFirst().sinceNanos() >= WRITE_OFF_AFTER_NANOS) {
+ peers.makeDoWithOne();
+}
+served = take(waiter -> isVouched(waiter.beganNanos(), now >= waiter.untilNanos() ? 1 : waiter.peers()));
+ended = take(waiter -> alone || now >= waiter.untilNanos());
             outOfReach = outOfReach || !ended.isEmpty();
             long waitedNanos = waiters.isEmpty() ? 0 : now - waiters.getFirst().sinceNanos();
             if (waitedNanos >= WRITE_OFF_AFTER_NANOS) {
@@ -247,7 +264,8 @@ public final class SecondClock implements OtherClocks {
             health.peer(node).probeAfresh();
             health.peer(node).probePatiently();
         }
-        for (Waiter waiter : ended) {
+        served.forEach(waiter -> waiter.vouched().complete(null));
+for (Waiter waiter : ended) {
             if (alone) {
                 waiter.vouched().complete(null);
             } else {

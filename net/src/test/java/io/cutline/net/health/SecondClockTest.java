@@ -1,5 +1,9 @@
 package io.cutline.net.health;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.UUID;
+import io.cutline.metadata.GroupInfo;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.core.rpc.Rpc;
@@ -36,11 +40,12 @@ class SecondClockTest {
     private final Transport transport = new Stamping();
     private Duration wallStep = Duration.ZERO;
     private int probes;
+private List<String> voters = List.of();
     private final SecondClock clock = new SecondClock(
             new PeerHealth(transport, a),
             a,
             () -> Instant.EPOCH.plusNanos(a.nanoTime()).plus(wallStep),
-            () -> new ClusterState(1, nodes, Map.of()));
+            () -> new ClusterState(1, nodes, Map.of()).withVoters(new GroupInfo(new UUID(0, 0), 0, 0, this.voters, this.voters)));
 
     private final class Stamping implements Transport {
         @Override
@@ -243,5 +248,45 @@ class SecondClockTest {
         nodes.clear();
         assertThat(clock.check().outcome(PATIENCE)).isCompletedWithValue(true);
         assertThat(probes).isZero();
+    }
+
+    /** Node b is near, and on the same host. */
+    private void growToFiveVoters() {
+        start("d", "e");
+        voters = List.of("a", "b", "c", "d", "e");
+        Stream.of("c", "d", "e").forEach(far -> sim.network().slowDown("a", far, Duration.ofMillis(3)));
+        call("b", "c", "d", "e");
+        assertThat(checkWithin(MOMENT)).isCompletedWithValue(true);
+    }
+
+    @Test
+    void amongFiveVotersANeighbourThatStoodStillTooDoesNotVouchAlone() {
+        growToFiveVoters();
+        long before = a.nanoTime();
+        Stream.of("c", "d", "e").forEach(far -> node(far).clock().jump(STOP));
+
+        assertThat(checkWithin(MOMENT.multipliedBy(2))).isCompletedWithValue(false);
+        assertThat(lostSince(before)).isBetween(STOP, STOP.plus(MOMENT));
+        assertThat(checkWithin(MOMENT)).isCompletedWithValue(true);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"b", "c", "d", "e"})
+    void amongFiveVotersASilentPeerIsWaitedForOnce(String silent) {
+        growToFiveVoters();
+        node(silent).pause();
+        assertThat(checkWithin(MOMENT.multipliedBy(2))).isCompletedWithValue(true);
+
+        probes = 0;
+        assertThat(checkWithin(Duration.ofMillis(4).plusNanos(900_000))).isCompletedWithValue(true);
+        assertThat(probes).isEqualTo(2);
+    }
+
+    @Test
+    void amongFiveVotersOnePeerWillDoIfNoOtherAnswers() {
+        growToFiveVoters();
+        Stream.of("c", "d", "e").forEach(far -> node(far).pause());
+
+        assertThat(checkWithin(Duration.ofMillis(600))).isCompletedWithValue(true);
     }
 }
