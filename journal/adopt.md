@@ -30,7 +30,7 @@ Both were replicas that have the index's uuid and a majority of their own, and a
 
 `AdoptionTest` has a case for each, and both failed before their fixes. Afterwards the script passed 8 rounds, each with a deletion under writes and a node killed during the adoption.
 
-A third, [370](bugs/370-adopt-vouches-for-stale-replicas.md), was found by an independent test. Since then a silent node is a doubt, and so is a majority that needs replicas which missed the deletion.
+A third, [370](bugs/370-adopt-vouches-for-stale-replicas.md), was found by an independent test. Since then only replicas that served until the deletion are taken at their word.
 
 ## Time
 
@@ -57,6 +57,6 @@ That was not profiled. Each replica's log is replayed, and its files are read fo
 ## Left
 
 - Aliases, views and named cuts are not taken back. Two sides of a split become two indices, and merging them is the operator's work.
-- A node with under 9 GB free keeps no deleted replica.
+- A node that is nearly out of room keeps no deleted replica, since a deletion must mend a full disk. That began at 9 GB free, to leave room for spills and restores. Now it is 768 MB, and a spill that needs more asks for it.
 - A shard's transfer begins again after a failure, since equal replicas have different files.
-- Stale replicas whose nodes return while the deletion is under way pass for whole, if every node answers and none has the newer ones. So does a side in `forgotten/`, as that side, once the metadata has forgotten the deletion.
+- A side in `forgotten/` passes for whole, as that side, once the metadata has forgotten the deletion.

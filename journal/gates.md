@@ -108,7 +108,7 @@ The timing clients send more when they are answered sooner, 200 writes a second 
 
 ## The upgrade
 
-While level 8 is in force, a new node probes, holds and brackets as before, as assembler, relay or leader. That code is in `Bracketing`, `Inquiry`, `ClockSamples` and `TimedHold`, which go with level 8.
+[While a node of 09c368c4 runs](before-the-upgrade-is-finished.md), a new node probes, holds and brackets as before, as assembler, relay or leader. That code is in `Bracketing`, `Inquiry`, `ClockSamples` and `TimedHold`, which go with level 8.
 The switch needs no care. Both kinds of question end in the same check of what was revealed, so a hold that is dropped early or a gate that was never closed can only cost a round.
 
 Old nodes could have been asked about brackets of two real readings, and the probes deleted now. But that is K16's first attempt, which held every write for 100 ms, and a cluster may stay at level 8 for days.
@@ -133,7 +133,7 @@ On real processes, `promise_check.py` held every promise that it exercised under
 The planted `numbers-at-opening` is for real nodes too, but has not been run there.
 
 **A bug that only the longer run of seeds found.** Routes were chosen afresh for each call. A relay that took its branch back between a closing and its opening had no readings from below, so the round was lost. A cut that was queued for its deputy was never sent.
-Among small nodes, the two together gave a cut of 1.6 s in a healthy cluster (seed 93 of the upgrade's story). Now a round keeps its routes, and a cut is routed with the beat that carries it.
+Among small nodes, the two together gave a cut of 1.6 s in a healthy cluster (seed 93 of the upgrade's story). Now a round keeps its routes, and a cut is routed with the beat that carries it. `RelayChangeTest` has a relay return at several moments of a round, and fails without the first of those.
 
 Two older tests had passed by the luck of their random stream, which any new message shifts. `CutRetentionTest` wrote at random times, and needed at most 20 writes in 15 s. It now writes once a second. The other showed [bug 277](bugs/277-takeover-by-chance.md).
 A third looked at cuts once a second, and so had missed a peak of 4.1 s against its limit of 4. The assembler now stops waiting for a whole round a quarter of a second sooner.

@@ -63,6 +63,7 @@ level 8 needs them in any case. What went is the term for each MB, the memory of
 
 The study had a `GET` touch its document. That orders nothing unless the `GET` also waits for writes that have joined, and a hot read would then have to
 queue behind places, or starve writers. A read, a change and a write is safe without it, since the write touches.
+*A read now [does both](bugs/412-failed-write-after-a-read-with-no-clock.md), so only cuts still go by time.*
 
 A leader could keep every order without clocks by asking each sender before it logs. That is one key for the whole group: every write would pay a
 round trip, and wait for the slowest sender.

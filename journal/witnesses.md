@@ -8,7 +8,7 @@ That entry said that no fix exists, since telling another node of each write wou
 ## The design
 
 1. Each reply of a leader names the last entry that it has applied: the index's epoch, the term, when that term began, and the place. The sender's `Witness` notes it before the client hears anything. Reads count too.
-2. An only voter that is its own sender tells a peer first (`PeerWitnesses`).
+2. An only voter first has a peer note the entry on its disk (`PeerWitnesses`). After a crash it opens only once [every node that may be that peer](bugs/410-the-only-witness-is-silent.md) has been heard.
 3. Twice a second the metadata's leader holds a *hearing* down the tree, and logs what is new (`TestimonyCollector`). That needs no cut.
 4. A replica that opens, or has lived through a recovery election, asks for a hearing of its own. It serves neither documents nor cuts until it has every entry (`Clearance`).
 5. Each stored entry is also shown to its group's leader, until one has it. So a witness that was away still stops the index.
@@ -25,7 +25,7 @@ An entry is named only after it was committed. A replica accuses its group only 
 | a lineage that has forgotten the term | An entry that it does not reach proves nothing. The cuts' own floor covers that case |
 | a deposed leader, or a follower that lags | No quorum confirms it. It serves nothing until it has caught up |
 | an old disk from a voter's time alone | It confirms itself. The metadata's leader drops a verdict whose voters are not the group's |
-| a rolling upgrade | Below wire level 9 no entry is named, and no hearing is held |
+| a rolling upgrade | No hearing is held [while an earlier build runs](before-the-upgrade-is-finished.md) |
 
 After `accept-metadata-loss` has forgotten an `accept-data-loss`, the index can turn red for the old loss again, as it could by the ledger.
 
@@ -38,9 +38,9 @@ After `accept-metadata-loss` has forgotten an `accept-data-loss`, the index can 
 | Each witness sends to the metadata's leader | A thousand senders of a thousand groups make a million entries a second there. Relays merge them |
 | Forget an entry once a cut covers its index | It saves the log two entries a second, but rests on clocks: a cut from the old disk covers the index too |
 | Take the epoch from the term | Each forced change adds a million to the term, so a term can run ahead of its epoch |
-| Sync the entry at the witness before the client is answered | It would close the last half second, for a second sync in each write's path. Not built |
+| Sync the entry at the sender before the client is answered | Several voters have it on two disks already. An only voter's peer does sync it |
 | Refuse writes that no peer can witness | Promise 8 has a shard go on for 60 s without anyone |
-| Wait for a silent witness without end | Any paused node would then keep every restarted replica closed |
+| Wait for a silent witness without end | Any paused node would then keep every restarted replica closed. Only an only replica that crashed does wait |
 
 ## What went wrong
 
@@ -54,12 +54,21 @@ After `accept-metadata-loss` has forgotten an `accept-data-loss`, the index can 
 
 ## The cost
 
-- An only voter's own writes wait a round trip more. A peer that falls silent costs 10 ms once, and a node that reaches nobody waits at most a second, once.
+- An only voter's writes wait for a round trip and a peer's sync. A peer that falls silent costs 10 ms once, and a node that reaches nobody waits at most a second, once.
 - Two rounds of the tree a second, and under writes two more entries in the metadata's log, and one small synced file on each node. Among many small nodes hearings are four times rarer.
 - A replica that opens waits up to 2 s for a node that is silent and still listed as up.
 
-## What is left
+## What is left, and why
 
-- A node that reaches no other acknowledges writes to its only replicas, and is then rolled back. No survivor differs from a run in which it crashed instead, and after a crash it must open.
-- The only witness is killed within about half a second of the write, and the group goes back too.
-- While every witness is silent, the group answers without the writes. It turns red when one is heard.
+**Every acknowledged write is known to two disks, if its node reaches another.** Those are two voters, or an only voter and its peer. Whatever number of disks a system writes to, as many old ones undo it, so the line is where promise 5 has it.
+The sender is a third witness at no cost, and so promises nothing.
+
+**A node that reaches no other** acknowledges writes to its only replicas, and is then rolled back. No system that keeps promise 8 can notice that. Take two runs, in which the node is cut off at time *t*, and its disk is copied then.
+
+1. It crashes at once, and later starts on that disk.
+2. It takes a write, as promise 8 demands for 60 s. Then it crashes, and later starts on the copy.
+
+Nothing that it sent after *t* arrived, so every other node, and its own disk, is the same in both. Whatever it does in one, it does in the other. To refuse in both would be safe, but every crash is run 1 with *t* as its moment.
+So no only replica could ever open after a crash without an operator, who knows no more than whether they have put back a disk. The manual asks for just that word: run `accept-data-loss` after putting one back.
+
+A peer that answers only after a second, or cannot write to its disk, counts as out of reach. A write cannot wait for it without end, by the same promise.

@@ -22,4 +22,5 @@ That would keep the letter of the promise, and make the age useless wherever clo
 and to pass that on to its peers as if it were proof. It now has no reading for a cut that was in its first state, until a voter or its own file gives one. A cut with no age at listing, as one found again after a loss of the metadata, has none either.
 `named_cut_looks_fresh.py reboot` failed before, and `LateChangesTest.aRestartedNodeKeeps…` now asks for no age after another boot.
 
-A reading that 09c368c4 noted or sends is still believed, with the wall clock as a second bound. Otherwise every named cut would lose its age in the upgrade.
+At first a reading that 09c368c4 had noted or sent was still believed, so that named cuts would keep their ages through the upgrade. But that build may count only from when it first saw the cut.
+Its readings are now passed over, and such cuts have no age. The two tests of `LateChangesTest` each have a case for it.

@@ -12,9 +12,11 @@ A node that did not answer was only mentioned beside some other doubt.
 
 | option | why not |
 | --- | --- |
-| Excuse a silent node if a majority saw the deletion while serving | A named folder does not show that: a node that starts during the deletion has one too. It needs a mark on disk and a field in `PreparedReplica`. It is the next step, since now any node that is down forces `--accept-data-loss`. |
+| Excuse a silent node if a majority saw the deletion while serving | A named folder does not show that: a node that starts during the deletion has one too. It needs a mark on disk and a field in `PreparedReplica`.  At first it was not built, so any node that was down forced `--accept-data-loss`. |
 | Never count a replica that missed the deletion | With all voters heard, the one that saw it shows that these were the voters, and the best of them has every write. |
 
-**Left.** A stale replica whose node starts while the deletion is under way gets a named folder. It passes if every listed node answers and the newer replicas are gone.
+**The rest.** A stale replica whose node started while the deletion was under way got a named folder, and passed if every listed node answered and the newer replicas were gone. So the first option was built.
+A replica that closes for a deletion marks itself `served-to-the-end`, if it is a voter of the deleted group, is out of recovery, and has been cleared. The mark takes the place of the folder's name.
+If most voters have it, Raft's own argument holds and no silent node is a doubt. What 09c368c4 deleted has no marks, and so needs `--accept-data-loss`.
 
-**Tests.** `AdoptionPlanTest.aSilentNodeIsADoubtThoughItWasNoVoter` and `replicasThatMissedTheDeletionDoNotPassForTheIndex` failed without their rules. The script is `repro/fixed/adopt_vouches_for_stale_replicas.py`.
+**Tests.** `AdoptionPlanTest.aSilentNodeIsADoubt…` and `replicasThatMissedTheDeletionDoNotPassForTheIndex` failed without their rules. The script is `repro/fixed/adopt_vouches_for_stale_replicas.py`.

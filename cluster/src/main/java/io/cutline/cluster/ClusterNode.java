@@ -28,6 +28,7 @@ import io.cutline.cluster.recovery.ReplicaManager;
 import io.cutline.cluster.recovery.StartCheck;
 import io.cutline.cluster.witness.Hearings;
 import io.cutline.cluster.witness.KeptTestimony;
+import io.cutline.cluster.witness.PeerWitnesses;
 import io.cutline.cluster.witness.TestimonyCollector;
 import io.cutline.cluster.write.Documents;
 import io.cutline.core.ErrorCode;
@@ -197,14 +198,17 @@ public final class ClusterNode implements AutoCloseable {
                 catalog,
                 memory.child(MemoryUse.HTTP_REQUESTS));
         Scheduler witnesses = own(new ThreadScheduler("witnesses"));
-        Hearings hearings =
-                new Hearings(detours.withoutPings(), witnesses, documents.witness(), data::judge, Tree.DEFAULT);
+        // Before any hearing, which would take a witness that has yet to read its disk for one that knows of nothing.
+        KeptTestimony kept =
+                own(new KeptTestimony(documents.witness(), folder.testimony(), own(new ThreadScheduler("testimony"))));
+        PeerWitnesses.serve(detours.withoutPings(), kept::keep);
+        Hearings hearings = new Hearings(
+                detours.withoutPings(), witnesses, documents.witness(), data::ofOnlyVoters, data::judge, Tree.DEFAULT);
         ledgerChecks.serving(
                 new TestimonyCollector(hearings, metadata, witnesses, new SecureRandom())::hearAll,
                 metadata::confirmed,
                 ledger);
         catalog.listen(documents.witness()::see);
-        own(new KeptTestimony(documents.witness(), folder.testimony(), own(new ThreadScheduler("testimony"))));
         shardStore.numberings().proposeThrough(documents::renumber);
         shardStore.earlierDates().logThrough(documents::log);
         catalog.listen(discovery::update);
@@ -221,7 +225,7 @@ public final class ClusterNode implements AutoCloseable {
                 catalog,
                 folder,
                 new NodeDuties(config.name(), discovery, catalog, metadata, data, stored, histories, snapshots),
-                new StartCheck(self, catalog, folder, stored::onDisk)));
+                new StartCheck(self, catalog, folder, stored::onDisk, ledgerChecks)));
         StatusCollector statusCollector = new StatusCollector(transport, scheduler);
         upgrade = new Upgrade(transport, transport.level(), folder, catalog::syncPatiently, statusCollector);
         admin = own(new ClusterAdmin(

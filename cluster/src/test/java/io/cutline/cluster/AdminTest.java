@@ -171,7 +171,8 @@ class AdminTest {
                     .until(() -> cluster.admin().health().join().replicas().stream()
                                     .filter(replica -> replica.docs().isPresent())
                                     .count()
-                            == 4);
+                            == 3);
+            cluster.awaitProblem(0, "The silent nodes [n1, n2]");
             cluster.admin().acceptDataLoss("copied").join();
             cluster.admin().acceptDataLoss("single").join();
             int era = cluster.state().metadata().rescue().number();

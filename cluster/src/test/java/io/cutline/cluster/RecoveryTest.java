@@ -312,9 +312,12 @@ class RecoveryTest {
             for (int index = 0; index < 4; index++) {
                 cluster.createIndex("old" + index, 1, 0);
             }
+            // Otherwise the old disks' only replicas would wait for n3, and the metadata could not get ahead of it
+            // unnoticed.
+            cluster.crashAndExcuse(3);
             cluster.crash(0, 1, 2);
             List<Path> old = List.of(cluster.copyDisk(0), cluster.copyDisk(1), cluster.copyDisk(2));
-            cluster.start(0, 1, 2).awaitGreen();
+            cluster.start(0, 1, 2, 3).awaitGreen();
             cluster.admin().drain("n3", false).join();
             IndexInfo moved = eventually()
                     .until(

@@ -5,6 +5,8 @@ import static org.awaitility.Awaitility.await;
 
 import io.cutline.cluster.data.LedgerChecks;
 import io.cutline.cluster.meta.MetadataClient;
+import io.cutline.cluster.witness.Findings;
+import io.cutline.cluster.witness.TestimonyLog;
 import io.cutline.core.access.Rights;
 import io.cutline.core.data.FieldType;
 import io.cutline.core.data.Mapping;
@@ -191,6 +193,21 @@ final class TestCluster implements AutoCloseable {
 
     void crash(int... nodes) {
         Arrays.stream(nodes).parallel().forEach(node -> running.remove(node).halt());
+    }
+
+    /** Crashes a node, and waits until no only replica would need its word after a crash of its own. */
+    void crashAndExcuse(int node) {
+        crash(node);
+        eventually()
+                .until(() -> running.values().stream()
+                        .filter(other -> state().metadata()
+                                .members()
+                                .contains(other.transport().self()))
+                        .map(voter -> (TestimonyLog) voter.metadataBlob())
+                        .map(log -> new Findings(log.testimony(), List.of(name(node)), log.witnessRoll()))
+                        .allMatch(findings -> state().dataGroups()
+                                .allMatch(
+                                        group -> findings.awaitedBy(group.id()).isEmpty())));
     }
 
     interface Deafness extends AutoCloseable {

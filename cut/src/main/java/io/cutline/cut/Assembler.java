@@ -149,7 +149,9 @@ final class Assembler {
                 ? List.of()
                 : List.copyOf(state.nodes().keySet());
 
+        gates.noteBracketing(branches.reachAnEarlierBuild());
         if (gates.areInForce()) {
+            bracketed.drop();
             beginRound(nodes, Timings.of(state));
         } else {
             for (Round round : bracketed.due(now, Timings.of(state), metadataVersion())) {

@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Takes cuts as wire level 8 does, whose builds have no gates: an instant is picked by the assembler's clock, and each parent works out from
+ * Takes cuts beside a running build of wire level 8, which has no gates: an instant is picked by the assembler's clock, and each parent works out from
  * its probes what its children's clocks read then. Two faults of a clock that cancel between two probes can tear such a cut.
  *
  * <p>It goes when level 8 does, with {@link Inquiry}, {@link ClockSamples} and {@code TimedHold}. Runs only on the scheduler's thread.
@@ -25,6 +25,11 @@ final class Bracketing {
         private final Deque<Round> unasked = new ArrayDeque<>();
         private long lastInstant = Long.MIN_VALUE;
         private long ticks;
+
+        /** For when gates take over. Should these be asked about later, they would be out of order. */
+        void drop() {
+            unasked.clear();
+        }
 
         /** To be called at each beat. */
         List<Round> due(long now, Timings timings, long metadataVersion) {

@@ -183,6 +183,12 @@ final class Branches {
                 .stream().mapToLong(link -> link.lagNanos(now)).min().orElse(0);
     }
 
+    /** Whether a node that answers, here or further down, runs a build without gates. For any thread. */
+    boolean reachAnEarlierBuild() {
+        long now = scheduler.nanoTime();
+        return links.values().stream().anyMatch(link -> link.hasEarlierBuild(now));
+    }
+
     private void compareRivals(Tree.Branch branch, long now) {
         List<Link> rivals = routes(branch).stream()
                 .map(route -> links.get(route.head()))

@@ -1,6 +1,7 @@
 package io.cutline.cut;
 
 import io.cutline.cluster.data.ReplyGates;
+import io.cutline.core.knob.Knob;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.cut.CutCalls.Turnout;
 import java.time.Duration;
@@ -19,7 +20,7 @@ import java.util.function.Supplier;
  */
 final class Closing {
     /** A child joins a wave whose slowest takes no more than so many times as long. Each further wave costs all earlier ones a round trip. */
-    private static final int WAVE_SPREAD = 3;
+    private static final Knob WAVE_SPREAD = new Knob("gates.wave_spread", 3, 1);
 
     /** @param close sends the call, and completes on the scheduler's thread */
     record Child(Link link, long usualNanos, boolean answers, Supplier<CompletableFuture<Turnout>> close) {}
@@ -67,7 +68,7 @@ final class Closing {
         }
         long slowestNanos = slowestFirst.getFirst().usualNanos();
         List<Child> wave = slowestFirst.stream()
-                .takeWhile(child -> slowestNanos <= WAVE_SPREAD * child.usualNanos() + graceNanos / 2)
+                .takeWhile(child -> slowestNanos <= WAVE_SPREAD.value() * child.usualNanos() + graceNanos / 2)
                 .toList();
         List<CompletableFuture<Turnout>> replies =
                 wave.stream().map(child -> child.close().get()).toList();

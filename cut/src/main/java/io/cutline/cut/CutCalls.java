@@ -28,11 +28,11 @@ final class CutCalls {
      *
      * @param graceNanos how long it waits for a child that is later than usual
      */
-    @Since(9)
+    @Since(value = 9, early = true)
     record Close(ReplyGates.Gate gate, List<String> below, long graceNanos) {}
 
     /** @param reading taken as the gate closed */
-    @Since(9)
+    @Since(value = 9, early = true)
     record Closed(Reading reading, Turnout turnout) {}
 
     /**
@@ -41,7 +41,7 @@ final class CutCalls {
      * @param hasLeader whether any of them leads a group
      * @param missedLeader whether one that does was waited for in vain
      */
-    @Since(9)
+    @Since(value = 9, early = true)
     record Turnout(boolean hasLeader, boolean missedLeader) {
         Turnout and(Turnout other) {
             return new Turnout(hasLeader || other.hasLeader, missedLeader || other.missedLeader);
@@ -66,8 +66,15 @@ final class CutCalls {
      * @param reading taken as the reply left
      * @param heldNanos how much earlier, by the same clock, the beat had arrived
      * @param answered for questions of this beat or of earlier ones
+     * @param hasGates whether its build has them, and that of each node that answers below it
      */
-    record Echo(Reading reading, long heldNanos, List<Answered> answered) {}
+    record Echo(
+            Reading reading,
+            long heldNanos,
+            List<Answered> answered,
+
+            @Since(value = 9, early = true) @Added(tag = 0, skippable = true)
+            boolean hasGates) {}
 
     /** They hold at any instant within the bracket, whoever asked about it. */
     record Answered(Bracket bracket, Answers answers) {}
@@ -93,7 +100,9 @@ final class CutCalls {
             long clock,
             long nanos,
             @Added(tag = 0, skippable = true) long onwardNanos,
-            @Since(9) @Added(tag = 1, skippable = true) long aheadNanos) {
+
+            @Since(value = 9, early = true) @Added(tag = 1, skippable = true)
+            long aheadNanos) {
         Reading(long clock, long nanos) {
             this(clock, nanos, 0, 0);
         }
@@ -107,13 +116,16 @@ final class CutCalls {
     /**
      * The instant in question lies between the readings {@code early} and {@code late} of that clock.
      *
-     * @param opens the round's gate. The question then left the assembler after the instant, so its arrival takes the place of {@code late}
+     * @param opens the round's gate. The question then left the assembler after the instant, so its arrival takes the place of {@code late}.
+     *     A build without gates has closed none, so the clock is not its own, and it passes over the question
      */
     record Bracket(
             long clock,
             long early,
             long late,
-            @Since(9) @Added(tag = 0) Optional<ReplyGates.Gate> opens) {
+
+            @Since(value = 9, early = true) @Added(tag = 0, skippable = true)
+            Optional<ReplyGates.Gate> opens) {
         Bracket(long clock, long early, long late) {
             this(clock, early, late, Optional.empty());
         }

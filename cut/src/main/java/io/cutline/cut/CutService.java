@@ -101,7 +101,9 @@ public final class CutService implements Cuts {
 
     /** Runs until the scheduler stops. */
     public void start() {
-        transport.serve(CutCalls.CLOSE, (_, close) -> close(close));
+        if (gates.exist()) {
+            transport.serve(CutCalls.CLOSE, (_, close) -> close(close));
+        }
         transport.serve(CutCalls.BEAT, this::echo);
         transport.serve(CutCalls.RETAIN, (from, retain) -> {
             scheduler.execute(() -> retention.hear(from, retain));
@@ -166,7 +168,8 @@ public final class CutService implements Cuts {
         return DONE.thenComposeAsync(_ -> hear(parent, beat, arrived), scheduler)
                 .thenApply(answered -> {
                     CutCalls.Reading reading = reading(branches.onwardNanos(beat.below()), gates::now);
-                    return new CutCalls.Echo(reading, reading.nanos() - arrivedNanos, answered);
+                    boolean hasGates = gates.exist() && (beat.below().isEmpty() || !branches.reachAnEarlierBuild());
+                    return new CutCalls.Echo(reading, reading.nanos() - arrivedNanos, answered, hasGates);
                 });
     }
 
@@ -207,6 +210,9 @@ public final class CutService implements Cuts {
         CutCalls.Bracket bracket = question.bracket();
         Consumer<CutCalls.Answers> upward = answers -> echoes.add(parent, bracket, answers);
         boolean isOwn = bracket.clock() == clock;
+        if (assembler.isEmpty() && (isOwn || bracket.opens().isPresent())) {
+            gates.noteBracketing(bracket.opens().isEmpty());
+        }
         if (bracket.opens().isPresent()) {
             OptionalLong before = isOwn ? OptionalLong.of(bracket.early()) : OptionalLong.empty();
             branches.open(question.below(), bracket.opens().get(), before, upward);

@@ -42,7 +42,9 @@ final class Link {
     private int probesSincePrompt;
 
     private volatile long lagNanos;
+    private volatile long answeredNanos;
     private volatile boolean silent;
+    private volatile boolean lacksGates;
     private int probesSinceAnswer;
     private int probesOutpaced;
     private int readingsCutOff;
@@ -95,6 +97,11 @@ final class Link {
         return silent;
     }
 
+    /** Whether it runs a build without gates, or relays to one that does. A node that is only slow or paused for a moment still counts. */
+    boolean hasEarlierBuild(long nowNanos) {
+        return lacksGates && !isStale(nowNanos) && nowNanos - answeredNanos < CutCalls.ROUND_LIMIT.toNanos();
+    }
+
     boolean isStale(long nowNanos) {
         return nowNanos - probedNanos > STALE_NANOS;
     }
@@ -144,6 +151,8 @@ final class Link {
         clock.add(sentNanos, receivedNanos, reading, echo.heldNanos());
         roundTripNanos = Math.max(0, receivedNanos - sentNanos - Math.min(echo.heldNanos(), sent.waitNanos()));
         lagNanos = roundTripNanos;
+        answeredNanos = receivedNanos;
+        lacksGates = !echo.hasGates();
         probesSinceAnswer = 0;
         if (keepsUpWith(siblingsBestNanos)) {
             probesSincePrompt = 0;

@@ -220,10 +220,11 @@ class CutSimulationTest {
             }
         }
 
-        /** Each node hears of the new level at a time of its own. */
+        /** Each node gets the new build at a time of its own, and then hears of the new level at another. */
         List<String> runThroughAnUpgrade() {
             Duration finished = upTo(FAULTY.minusSeconds(2));
             for (String node : world.nodes) {
+                sim.after(upTo(finished), () -> world.restartWithBuild(node, 9));
                 sim.after(
                         finished.plus(upTo(Duration.ofSeconds(1))),
                         () -> world.levels.get(node).raiseTo(9));

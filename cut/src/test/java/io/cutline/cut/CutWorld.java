@@ -138,6 +138,7 @@ final class CutWorld {
         this(seed, bug, shape, WireLevel.NEWEST);
     }
 
+    /** @param level the newest of the build that the nodes run, and the one in force */
     CutWorld(long seed, Bug bug, Shape shape, int level) {
         this.sim = new Simulation(seed);
         this.bug = bug;
@@ -157,7 +158,7 @@ final class CutWorld {
         if (Timings.of(state).areSparing()) {
             state = state.withVoters(new GroupInfo(new UUID(0, 0), 0, 0, metadata.members(), metadata.members()));
         }
-        nodes.forEach(name -> levels.put(name, new WireLevel(level, WireLevel.NEWEST)));
+        nodes.forEach(name -> levels.put(name, new WireLevel(level, level)));
         nodes.forEach(this::start);
         logs().forEach(log ->
                 log.elect(log.members().get(0), log.members().get(log.members().size() / 2)));
@@ -188,6 +189,13 @@ final class CutWorld {
 
     CutService cuts(String name) {
         return services.get(name);
+    }
+
+    /** Starts the node again with a build of that level, while level 8 stays in force. */
+    void restartWithBuild(String name, int newest) {
+        levels.put(name, new WireLevel(8, newest));
+        node(name).crash();
+        start(name);
     }
 
     void start(String name) {

@@ -119,16 +119,17 @@ class GatedCutsTest {
         return world.node("n0").callsByName().get("made cut.close");
     }
 
-    /** Probes before and after show a sound clock, so at level 8 its bracket misses the instant. See journal/bugs/k16-clock-faults-that-cancel.md. */
+    /** Probes before and after show a sound clock, so in a build of level 8 its bracket misses the instant. See journal/bugs/k16-clock-faults-that-cancel.md. */
     @Test
     void twoFaultsOfAClockThatCancelBetweenProbesTearNoCut() {
-        assertThat(violationsWhileFaultsCancel(8)).anyMatch(violation -> violation.startsWith("torn"));
-        assertThat(violationsWhileFaultsCancel(9)).isEmpty();
+        start(8, 16, 8);
+        assertThat(violationsWhileFaultsCancel()).anyMatch(violation -> violation.startsWith("torn"));
+        start(8, 16, 9);
+        assertThat(violationsWhileFaultsCancel()).isEmpty();
         assertThat(world.cuts("n0").ageMillis()).isLessThan(400);
     }
 
-    private List<String> violationsWhileFaultsCancel(int level) {
-        start(8, 16, level);
+    private List<String> violationsWhileFaultsCancel() {
         SimClock clock = world.node(last).clock();
         CutJudge judge = new CutJudge(world);
         for (int fault = 0; fault < 200; fault++) {
@@ -153,15 +154,50 @@ class GatedCutsTest {
                 .isLessThan(Duration.ofMillis(5));
     }
 
+    /** All run this build, and level 8 is still in force. */
+    private void startUnfinished(int nodes, int fanOut) {
+        start(nodes, fanOut, 8);
+        world.nodes.forEach(node -> world.restartWithBuild(node, 9));
+        world.logs()
+                .forEach(log -> log.elect(log.members().get(0), log.members().get(1)));
+        world.sim.run(Duration.ofSeconds(3));
+    }
+
+    @Test
+    void norDoTheyBeforeTheUpgradeIsFinished() {
+        startUnfinished(8, 16);
+        assertThat(violationsWhileFaultsCancel()).isEmpty();
+    }
+
+    /** Node n6, or n38, leads nothing. It is a leaf, below a relay if there is one. */
     @ParameterizedTest
     @CsvSource({"8,16", "40,4"})
-    void cutsStayFreshAsTheUpgradeIsFinishedAndWritesGetQuicker(int nodes, int fanOut) {
-        start(nodes, fanOut, 8);
-        assertThat(p99OfOtherWrites(Duration.ofSeconds(2), Duration.ofMillis(400)))
-                .isGreaterThan(Duration.ofMillis(10));
+    void cutsStayFreshAsANodeGoesBackAndForthAndOnlyMeanwhileAreWritesHeld(int nodes, int fanOut) {
+        startUnfinished(nodes, fanOut);
+        String wavering = world.nodes.get(nodes - 2);
+        for (int build : new int[] {8, 9, 8, 9}) {
+            world.restartWithBuild(wavering, build);
+            assertThat(oldestCut(world, allBut(world, wavering), Duration.ofSeconds(2)))
+                    .isLessThan(Duration.ofMillis(build == 8 ? 1000 : 800));
+            Duration p99 = p99OfOtherWrites(Duration.ofSeconds(2), Duration.ofMillis(400));
+            assertThat(p99)
+                    .matches(
+                            took -> build == 8 ? took.toMillis() >= 10 : took.toMillis() < 5,
+                            "as build " + build + " has it");
+        }
         world.levels.values().forEach(level -> level.raiseTo(9));
-        assertThat(oldestCut(world, world.nodes, Duration.ofSeconds(2))).isLessThan(Duration.ofMillis(800));
         assertThat(p99OfOtherWrites(Duration.ofSeconds(2), Duration.ofMillis(400)))
                 .isLessThan(Duration.ofMillis(5));
+    }
+
+    @Test
+    void anEarlierBuildThatHasStoppedKeepsNoGateFromUse() {
+        startUnfinished(8, 16);
+        world.restartWithBuild("n6", 8);
+        world.sim.run(Duration.ofSeconds(2));
+        world.node("n6").crash();
+        world.sim.run(Duration.ofSeconds(5));
+
+        assertThat(violationsWhileFaultsCancel()).isEmpty();
     }
 }

@@ -1,5 +1,6 @@
 package io.cutline.metadata;
 
+import io.cutline.core.knob.Knob;
 import java.time.Duration;
 
 /**
@@ -19,6 +20,10 @@ public enum Timings {
     public static final int CROWD = 100;
 
     private static final int FEW_CORES = 2;
+    private static final Knob LEAST_GRACE_MILLIS = new Knob("gates.least_grace_millis", 10, 1);
+
+    /** Three quarters of the least are more than the longest least grace. */
+    private static final Knob GATE_LIMIT_MILLIS = new Knob("gates.limit_millis", 200, 70);
 
     public static Timings of(ClusterState state) {
         int small = 0;
@@ -47,12 +52,12 @@ public enum Timings {
 
     /** The least that a round waits for a node that is later than usual. A cut needs every leader, so among hundreds it must wait longer. */
     public Duration leastGrace() {
-        return millis(10, 100);
+        return millis(LEAST_GRACE_MILLIS.value(), 10L * LEAST_GRACE_MILLIS.value());
     }
 
     /** When a gate opens by itself, unless its node is known to be far away. It is the most that an assembler's failure costs a write. */
     public Duration gateLimit() {
-        return millis(200, 400);
+        return millis(GATE_LIMIT_MILLIS.value(), 2L * GATE_LIMIT_MILLIS.value());
     }
 
     /** Between a group's log entries, once writers overlap. It is under a heartbeat, so entries take the place of those. */

@@ -115,7 +115,8 @@ public final class Node implements AutoCloseable {
                 cluster.catalog(),
                 cuts.shards(),
                 cluster.shardStore(),
-                config.data().resolve("spill"));
+                config.data().resolve("spill"),
+                cluster.snapshots().dataFolder()::makeRoom);
         engine = new QueryEngine(host, EngineSettings.fromSystem(), cluster.memory(), cluster.cpu(), meters);
         sessions =
                 new SqlService(cluster.catalog(), cuts, engine, cluster.detours(), queryThread, InstantSource.system());

@@ -19,8 +19,10 @@ import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Each replica is of shard 0, has no definition, and had the voters a, b and c. */
+/** Each replica is of shard 0, has no definition, and had the voters a, b and c. Those in plain "deleted" served to the end. */
 class AdoptionPlanTest {
     private static final UUID GROUP = new UUID(1, 1);
     private static final OptionalInt ONE_SHARD = OptionalInt.of(1);
@@ -48,7 +50,8 @@ class AdoptionPlanTest {
                         logged,
                         acknowledged,
                         flaws,
-                        ids));
+                        ids,
+                        where.endsWith(":deleted")));
     }
 
     private static Copy sound(String where, long... ends) {
@@ -89,28 +92,36 @@ class AdoptionPlanTest {
     }
 
     @Test
-    void aSilentNodeIsADoubtThoughItWasNoVoter() {
-        List<Copy> all = List.of(sound("a:deleted", 5), sound("b:deleted", 5), sound("c:deleted", 5));
-        assertThat(AdoptionPlan.of(all, List.of("d"), ONE_SHARD, false)
+    void aSilentNodeIsADoubtThoughItWasNoVoterUnlessMostVotersServedToTheEnd() {
+        List<Copy> late = List.of(sound("a:deleted", 5), sound("b:deleted/t-1/r", 5), sound("c:deleted/t-1/r", 5));
+        assertThat(AdoptionPlan.of(late, List.of("d"), ONE_SHARD, false)
                         .adoption()
                         .doubts())
                 .singleElement()
                 .asString()
                 .contains("[d]");
+
+        List<Copy> served = List.of(sound("a:deleted", 5), sound("b:deleted", 5));
+        assertThat(AdoptionPlan.of(served, List.of("c", "d"), ONE_SHARD, false)
+                        .adoption()
+                        .doubts())
+                .isEmpty();
     }
 
-    /** The nodes with the later writes may answer and have them no longer. */
-    @Test
-    void replicasThatMissedTheDeletionDoNotPassForTheIndex() {
-        Copy a = sound("a:deleted/_unknown-1/r", 5);
-        Copy b = sound("b:deleted/_unknown-1/r", 5);
-        for (Adoption stale : List.of(
-                adopt(a, b), adopt(a, b, sound("c:deleted/_unknown-1/r", 5)), adopt(a, sound("c:deleted/t-1/r", 5)))) {
-            assertThat(stale.doubts()).singleElement().asString().contains("away for the deletion");
+    /** The nodes with the later writes may answer and have them no longer. One that starts during the deletion knows the index's name. */
+    @ParameterizedTest
+    @ValueSource(strings = {"deleted/_unknown-1/r", "deleted/t-1/r"})
+    void replicasThatMissedTheDeletionDoNotPassForTheIndex(String folder) {
+        Copy a = sound("a:" + folder, 5);
+        Copy b = sound("b:" + folder, 5);
+        for (Adoption stale :
+                List.of(adopt(a, b), adopt(a, b, sound("c:" + folder, 5)), adopt(a, sound("c:deleted", 5)))) {
+            assertThat(stale.doubts()).singleElement().asString().contains("not serving at the deletion");
         }
-        Copy c = sound("c:deleted/t-1/r", 9);
+
+        Copy c = sound("c:deleted", 9);
         assertThat(adopt(a, b, c).doubts()).isEmpty();
-        assertThat(adopt(a, sound("b:deleted/t-1/r", 5), c).doubts()).isEmpty();
+        assertThat(adopt(a, sound("b:deleted", 5), c).doubts()).isEmpty();
     }
 
     @Test

@@ -148,12 +148,14 @@ record Survey(
     /** Whether the node keeps an intact replica closed, since that may not be the one that last served. */
     boolean mayBeACopy(GroupInfo group, String node) {
         return report(group, node)
-                        .filter(report -> report.intact() && report.running().isEmpty())
-                        .isPresent()
-                && LastServed.in(state, group.id(), node)
-                        .filter(note -> note.stop().isPresent()
-                                || !note.hasStayedWith(Holder.of(state.nodes().get(node))))
-                        .isPresent();
+                .filter(report -> report.intact() && report.running().isEmpty())
+                .filter(report -> report.awaitsAWitness()
+                        || LastServed.in(state, group.id(), node)
+                                .filter(note -> note.stop().isPresent()
+                                        || !note.hasStayedWith(
+                                                Holder.of(state.nodes().get(node))))
+                                .isPresent())
+                .isPresent();
     }
 
     /** The latest that any node has a version or a term of. */

@@ -48,6 +48,11 @@ final class Clearance {
         raft = replica.raft();
         testimony = new TestimonyCheck(raft, replica.lineage());
         openedNanos = ledger.nanoTime();
+        // The hearing that let it open may have had a witness that the next one misses.
+        ledger.newest()
+                .ifPresent(heard -> testimony.require(heard.testimony()
+                        .filter((_, entry) -> entry.epoch() == opened.epoch())
+                        .about(replica.group().id())));
     }
 
     /** The index as it is now, or as it was if it is gone. */
@@ -64,6 +69,11 @@ final class Clearance {
         return standingIn(index) == Standing.AT_FLOOR
                 && testimony.isMet(index.epoch())
                 && raft.status().term() >= RaftReplica.firstTermOf(index.epoch());
+    }
+
+    /** Whether it has been cleared, and nothing since speaks against it. It asks nobody. */
+    boolean stands() {
+        return checkedNanos.stream().anyMatch(raft::hasKeptItsHistorySince) && testimony.isMet(index().epoch());
     }
 
     /** Whether it may give its numbers for a cut. One below the cuts' own floor may, since that is how the assembler finds the loss. */

@@ -26,6 +26,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
@@ -96,7 +98,7 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
         this.wallClock = wallClock;
         gates = new ReplyGates(holds, () -> Timings.of(catalog.state()), WireLevel.ofProcess());
         transport.serve(GroupCalls.STATUS, (_, group) -> CompletableFuture.completedFuture(leading(group)));
-        transport.serve(GroupCalls.REQUEST, this::enqueue);
+        transport.serve(GroupCalls.REQUEST, (_, request) -> enqueue(request));
         checkpoints = new Checkpoints(replicas::values, cpu, System::nanoTime);
         IdleHeap idleHeap = new IdleHeap(pool);
         diskGauge.repeat(GAUGE_DISK_EVERY, () -> {
@@ -122,7 +124,7 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
             RaftReplica raft =
                     raftHost.open(group.id(), ReplicaFolder.logIn(folder, group), group.members(), machine, failed);
             GroupLeader leader =
-                    new GroupLeader(raft, machine, timeline, gate, holds, wallClock, catalog.otherClocks());
+                    new GroupLeader(raft, machine, timeline, gate, holds, reads, wallClock, catalog.otherClocks());
             GroupReplica replica = new GroupReplica(
                     index,
                     machine,
@@ -278,17 +280,17 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
                 .orElseGet(GroupCalls.Leading.No::new);
     }
 
-    private CompletableFuture<GroupCalls.Reply> enqueue(String from, GroupCalls.Request request) {
+    private CompletableFuture<GroupCalls.Reply> enqueue(GroupCalls.Request request) {
         GroupReplica replica = replicas.get(request.group());
         if (replica == null) {
             return CompletableFuture.completedFuture(new GroupCalls.Reply.NotLeader());
         }
         if (request.operation() instanceof GroupCalls.Operation.Apply
                 || request.operation() instanceof GroupCalls.Operation.Confirm) {
-            return answer(replica, from, request);
+            return answer(replica, request);
         }
         try {
-            return CompletableFuture.supplyAsync(() -> answer(replica, from, request), reads)
+            return CompletableFuture.supplyAsync(() -> answer(replica, request), reads)
                     .thenCompose(reply -> reply);
         } catch (RejectedExecutionException e) {
             return CompletableFuture.completedFuture(
@@ -300,7 +302,7 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
      * No quorum knows that all of it was given up, so every answer needs the write lease. The check that counts comes last, as the
      * node may hang at any step before. The first only keeps writes that could not be acknowledged out of the log.
      */
-    private CompletableFuture<GroupCalls.Reply> answer(GroupReplica replica, String from, GroupCalls.Request request) {
+    private CompletableFuture<GroupCalls.Reply> answer(GroupReplica replica, GroupCalls.Request request) {
         int epoch = replica.epoch();
         Optional<String> fence = catalog.holdsWriteLease()
                 ? fence(replica, request.group(), catalog.state())
@@ -310,7 +312,7 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
         }
         return replica.answer(
                 request,
-                unseen -> witnessed(unseen, replica, epoch, from)
+                unseen -> witnessed(unseen, replica, epoch)
                         .thenCompose(reply -> catalog.writeLeased().thenApply(state -> {
                             fence(replica, request.group(), state).ifPresent(reason -> {
                                 throw ErrorCode.UNAVAILABLE.error(reason);
@@ -319,19 +321,33 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
                         })));
     }
 
-    /** Names the entry that a result rests on, for its sender to witness. An only voter's own node is no witness, so a peer is told first. */
-    private CompletableFuture<GroupCalls.Reply> witnessed(
-            GroupCalls.Reply reply, GroupReplica replica, int epoch, String from) {
-        LogLineage.Mark last = replica.lineage().last();
+    /** Names the entry that a result rests on, for its sender to witness. An only voter first has a peer note it on disk. */
+    private CompletableFuture<GroupCalls.Reply> witnessed(GroupCalls.Reply reply, GroupReplica replica, int epoch) {
         if (!(reply instanceof GroupCalls.Reply.Done done)
-                || last.equals(LogLineage.Mark.NONE)
-                || !WireLevel.allows(9)) {
+                || replica.lineage().last().equals(LogLineage.Mark.NONE)) {
             return CompletableFuture.completedFuture(reply);
         }
-        WitnessedEntry entry = new WitnessedEntry(epoch, last);
-        return from.equals(self) && replica.raft().status().members().size() == 1
+        WitnessedEntry entry = new WitnessedEntry(epoch, replica.lineage().last());
+        return replica.leadsAlone() && WireLevel.ofProcess().isKnownToAll(9)
                 ? peerWitnesses.tell(replica.groupId(), entry).thenApply(_ -> done.reaching(entry))
                 : CompletableFuture.completedFuture(done.reaching(entry));
+    }
+
+    /** The newest entry of each only voter here. Once that is stored, the nodes that are down by now need not be heard after a crash. */
+    public Testimony ofOnlyVoters() {
+        // Read first, since an entry that is applied later is told only to nodes that are up in this state or a later
+        // one.
+        long version = catalog.state().version();
+        Map<UUID, List<WitnessedEntry>> newest = new LinkedHashMap<>();
+        replicas.forEach((group, replica) -> {
+            int epoch = replica.epoch();
+            if (replica.leadsAlone() && replica.isBeyondDoubt() && !replica.wasGivenUpIn(catalog.state(), self)) {
+                newest.put(
+                        group,
+                        List.of(new WitnessedEntry(epoch, replica.lineage().last(), version)));
+            }
+        });
+        return new Testimony(newest);
     }
 
     /** Why this state lets the replica serve nothing. One that is given up closes only a moment after the news. */

@@ -158,7 +158,8 @@ public final class ForgottenReplica {
                 logged,
                 wasGivenUp || committed == CommitMark.NONE ? logged : Holdings.in(folder, group.id(), committed),
                 flaws,
-                ids);
+                ids,
+                Files.exists(folder.resolve(ReplicaFolder.Mark.SERVED_TO_THE_END.name())));
     }
 
     private static void addIds(ShardStore store, Path folder, ShardStore.Settings settings, Map<String, Integer> ids)

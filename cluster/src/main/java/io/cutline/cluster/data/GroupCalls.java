@@ -39,7 +39,9 @@ public final class GroupCalls {
                 long term,
                 long appliedIndex,
                 @Since(8) @Added(tag = 0, skippable = true) Optional<LeaderTime> now,
-                @Since(9) @Added(tag = 1, skippable = true) long count)
+
+                @Since(value = 9, early = true) @Added(tag = 1, skippable = true)
+                long count)
                 implements Leading {
             /** For a model of a leader, which has no clock and no line. */
             public Yes(long term, long appliedIndex) {
@@ -59,7 +61,7 @@ public final class GroupCalls {
      * @param expires a write is logged only before then, and its sender gives up only afterwards. So a write that has failed also comes
      *     before later reads, cuts and writes of other documents, or never
      * @param stale the same for a client that hangs up: a write that arrives later is sent back
-     * @param ticket keeps a write that has failed from replacing a later one, whatever the clocks do. Empty below wire level 9
+     * @param ticket keeps a write that has failed from replacing a later one, whatever the clocks do. Empty from a build of wire level 8
      */
     public record Request(
             UUID group,
@@ -68,7 +70,9 @@ public final class GroupCalls {
             Operation operation,
             @Since(8) @Added(tag = 0, skippable = true) Optional<LeaderTime> expires,
             @Since(8) @Added(tag = 5, skippable = true) Optional<LeaderTime> stale,
-            @Since(9) @Added(tag = 6) Optional<Ticket> ticket) {
+
+            @Since(value = 9, early = true) @Added(tag = 6, skippable = true)
+            Optional<Ticket> ticket) {
         /** One that is never late. */
         Request(UUID group, long term, long afterIndex, Operation operation) {
             this(group, term, afterIndex, operation, endOf(term), endOf(term), Optional.empty());
@@ -80,6 +84,14 @@ public final class GroupCalls {
     }
 
     public sealed interface Operation {
+        /** For a read of documents, their keys as in {@link Apply#keys}, or none if it reads all. */
+        default Optional<int[]> keysRead() {
+            if (this instanceof Get get) {
+                return Optional.of(new int[] {get.id().hashCode()});
+            }
+            return this instanceof Count || this instanceof ListTombstones ? Optional.of(new int[0]) : Optional.empty();
+        }
+
         /** One without writes counts as a write of every document, so no write that had failed by then is logged after it. */
         @Tag(0)
         record Apply(UUID id, Mapping mapping, List<WriteEntry.ShardWrites> shards) implements Operation {
@@ -123,7 +135,7 @@ public final class GroupCalls {
          *
          * @param writeCount tells the attempts of one id apart, since writes are only ever left out
          */
-        @Since(9)
+        @Since(value = 9, early = true)
         @Tag(5)
         record Confirm(UUID id, int writeCount) implements Operation {}
 
@@ -146,7 +158,7 @@ public final class GroupCalls {
 
     public sealed interface Reply {
         /**
-         * @param reached the last entry that the result can rest on, for the sender to witness. Empty below wire level 9
+         * @param reached the last entry that the result can rest on, for the sender to witness. Empty from a build of wire level 8
          * @param count of the leader's line, for tickets
          */
         @Tag(0)
@@ -154,8 +166,12 @@ public final class GroupCalls {
                 Result result,
                 long appliedIndex,
                 @Since(8) @Added(tag = 0, skippable = true) Optional<LeaderTime> now,
-                @Since(9) @Added(tag = 20, skippable = true) Optional<WitnessedEntry> reached,
-                @Since(9) @Added(tag = 21, skippable = true) long count)
+
+                @Since(value = 9, early = true) @Added(tag = 20, skippable = true)
+                Optional<WitnessedEntry> reached,
+
+                @Since(value = 9, early = true) @Added(tag = 21, skippable = true)
+                long count)
                 implements Reply {
             Done(Result result, long appliedIndex, LeaderTime now, long count) {
                 this(result, appliedIndex, Optional.of(now), Optional.empty(), count);
@@ -171,15 +187,15 @@ public final class GroupCalls {
             }
         }
 
-        /** This attempt had no effect, as the replica does not lead in that term. Ask who does. Below wire level 9 it stands for {@link SendAgain} too. */
+        /** This attempt had no effect, as the replica does not lead in that term. Ask who does. To a sender without tickets it stands for {@link SendAgain} too. */
         @Tag(1)
         record NotLeader() implements Reply {}
 
         /** This attempt had no effect, though the replica leads. The sender looks at its deadline and its clients, and goes on. */
-        @Since(9)
+        @Since(value = 9, early = true)
         @Tag(4)
         record SendAgain(Reason reason, LeaderTime now, long count) implements Reply {
-            @Since(9)
+            @Since(value = 9, early = true)
             public enum Reason {
                 /** The write came late, or another has touched its documents since its ticket. A {@link Operation.Confirm} will do. */
                 @Tag(0)

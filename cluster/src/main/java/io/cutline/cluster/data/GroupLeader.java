@@ -7,6 +7,7 @@ import io.cutline.cluster.data.GroupCalls.Reply.SendAgain.Reason;
 import io.cutline.cluster.data.GroupCalls.Request;
 import io.cutline.cluster.data.GroupCalls.Result;
 import io.cutline.cluster.data.RecentOutcomes.Recall;
+import io.cutline.cluster.ticket.KeysInTheLog;
 import io.cutline.cluster.ticket.Ticket;
 import io.cutline.cluster.ticket.TicketLine;
 import io.cutline.core.CutlineException;
@@ -37,6 +38,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -59,11 +61,13 @@ final class GroupLeader {
     private final AwakeClock awakeClock;
 
     private final Scheduler scheduler;
+    private final Executor readers;
 
     /** Requests of {@code submittedTerm} that were taken and are not answered yet. One whose fate is unknown stays. */
     private final Map<UUID, CompletableFuture<Reply>> submitted = new ConcurrentHashMap<>();
 
     private final TicketLine line;
+    private final KeysInTheLog inTheLog = new KeysInTheLog();
     private final KeptWrites sentBack;
 
     private final AtomicReference<Mapping> proposedMapping = new AtomicReference<>(Mapping.EMPTY);
@@ -78,16 +82,21 @@ final class GroupLeader {
 
     private final UndecidedWrites undecided = new UndecidedWrites();
 
-    private record Taken(Operation.Apply apply, LeaderTime expires) {
+    private record Taken(Operation.Apply apply, Request request) {
+        LeaderTime expires() {
+            return request.expires().orElseThrow();
+        }
+
         UUID id() {
             return apply.id();
         }
 
         boolean isLiveAt(LeaderTime now) {
-            return now.isBefore(expires);
+            return now.isBefore(expires());
         }
     }
 
+    /** For shards that read without waiting. */
     GroupLeader(
             LeaderLog raft,
             GroupMachine machine,
@@ -96,6 +105,20 @@ final class GroupLeader {
             Scheduler scheduler,
             InstantSource wallClock,
             OtherClocks otherClocks) {
+        this(raft, machine, timeline, gate, scheduler, scheduler, wallClock, otherClocks);
+    }
+
+    /** @param readers runs the reads that have had to wait for a write. They may go to disk */
+    GroupLeader(
+            LeaderLog raft,
+            GroupMachine machine,
+            Timeline timeline,
+            WriteGate gate,
+            Scheduler scheduler,
+            Executor readers,
+            InstantSource wallClock,
+            OtherClocks otherClocks) {
+        this.readers = readers;
         this.otherClocks = otherClocks;
         this.raft = raft;
         this.machine = machine;
@@ -145,7 +168,7 @@ final class GroupLeader {
     }
 
     /**
-     * A write never blocks. A read may go to disk before it returns, and throws UncheckedIOException if that fails.
+     * A write never blocks. A read may go to disk before it returns, and fails with UncheckedIOException if that does.
      *
      * @param lastCheck passes each reply on, or fails. A document stays charged while it waits there
      */
@@ -154,23 +177,28 @@ final class GroupLeader {
         if (status.role() != RaftReplica.Role.LEADER || status.term() != request.term()) {
             return lastCheck.apply(new Reply.NotLeader());
         }
-        boolean isRead = request.operation() instanceof Operation.Get
-                || request.operation() instanceof Operation.Count
-                || request.operation() instanceof Operation.ListTombstones;
+        Optional<int[]> keysRead = request.operation().keysRead();
         long cameNanos = scheduler.nanoTime();
-        BooleanSupplier passesAFailedWrite = () -> isRead && hadOverdueWrite(request.term(), cameNanos, cameNanos);
+        BooleanSupplier passesAFailedWrite =
+                () -> keysRead.isPresent() && hadOverdueWrite(request.term(), cameNanos, cameNanos);
         if (passesAFailedWrite.getAsBoolean()) {
-            return lastCheck.apply(sendAgain(request.term(), Reason.BEHIND_A_FAILED_WRITE));
+            return lastCheck.apply(sendAgain(request, Reason.BEHIND_A_FAILED_WRITE));
         }
         // A quorum's replies have their clocks in them. An only voter has to ask.
-        return serve(
-                request,
-                reply -> otherClocks
-                        .catchUpWith(cameNanos)
-                        .thenCompose(_ -> lastCheck.apply(
-                                passesAFailedWrite.getAsBoolean()
-                                        ? sendAgain(request.term(), Reason.BEHIND_A_FAILED_WRITE)
-                                        : reply)));
+        Function<Reply, CompletableFuture<Reply>> checks = reply -> otherClocks
+                .catchUpWith(cameNanos)
+                .thenCompose(_ -> lastCheck.apply(
+                        passesAFailedWrite.getAsBoolean() ? sendAgain(request, Reason.BEHIND_A_FAILED_WRITE) : reply));
+        return keysRead.isEmpty() ? serve(request, checks) : readInTurn(request, keysRead.get(), checks);
+    }
+
+    /** No clock need say which writes have failed: a read waits for all that came before it, and has the others confirmed. */
+    private CompletableFuture<Reply> readInTurn(
+            Request request, int[] keys, Function<Reply, CompletableFuture<Reply>> lastCheck) {
+        CompletableFuture<Void> turn = line.enterToRead(keys, () -> inTheLog.decided(request.term(), keys));
+        return turn.isDone()
+                ? turn.thenCompose(_ -> serve(request, lastCheck))
+                : turn.thenComposeAsync(_ -> serve(request, lastCheck), readers);
     }
 
     private CompletableFuture<Reply> serve(Request request, Function<Reply, CompletableFuture<Reply>> lastCheck) {
@@ -292,7 +320,7 @@ final class GroupLeader {
     private CompletableFuture<Reply> submit(Request request, UUID id) {
         LeaderTime came = now(request.term());
         if (!came.isBefore(request.expires().orElseThrow())) {
-            return CompletableFuture.completedFuture(sendAgain(request.term(), Reason.EXPIRED));
+            return CompletableFuture.completedFuture(sendAgain(request, Reason.EXPIRED));
         }
         Optional<KeptWrites.Kept> kept = sentBack.take(id);
         Optional<Operation.Apply> wanted = switch (request.operation()) {
@@ -302,7 +330,7 @@ final class GroupLeader {
         };
         if (wanted.isEmpty()) {
             kept.ifPresent(other -> other.room().leave().run());
-            return CompletableFuture.completedFuture(sendAgain(request.term(), Reason.NOT_KEPT));
+            return CompletableFuture.completedFuture(sendAgain(request, Reason.NOT_KEPT));
         }
         Operation.Apply apply = wanted.get();
         Batcher<Taken, Reply> ofItsTerm = entries;
@@ -331,9 +359,11 @@ final class GroupLeader {
             Request request, LeaderTime came, KeptWrites.Kept writes, Batcher<Taken, Reply> ofItsTerm) {
         Operation.Apply apply = writes.apply();
         int[] keys = apply.keys();
-        Supplier<CompletableFuture<Reply>> pass = () -> ofItsTerm
-                .add(new Taken(apply, request.expires().orElseThrow()), apply.bytes())
-                .whenComplete((_, _) -> writes.room().leave().run());
+        Supplier<CompletableFuture<Reply>> pass = () -> {
+            CompletableFuture<Reply> outcome = ofItsTerm.add(new Taken(apply, request), apply.bytes());
+            inTheLog.add(request.term(), keys, outcome);
+            return outcome.whenComplete((_, _) -> writes.room().leave().run());
+        };
         long lateNanos = came.nanos() - request.stale().orElseThrow().nanos();
         boolean isLate = lateNanos > 0 || now(request.term()).nanos() - came.nanos() > MOST_UNASKED_WAIT.toNanos();
         if (!isLate) {
@@ -347,11 +377,14 @@ final class GroupLeader {
         long roundTripNanos = request.ticket().map(Ticket::roundTripNanos).orElse(0L);
         line.reserve(apply.id(), keys, roundTripNanos);
         sentBack.keep(writes, Math.max(lateNanos, roundTripNanos));
-        return CompletableFuture.completedFuture(sendAgain(request.term(), Reason.UNCONFIRMED));
+        return CompletableFuture.completedFuture(sendAgain(request, Reason.UNCONFIRMED));
     }
 
-    private Reply sendAgain(long term, Reason reason) {
-        return WireLevel.allows(9) ? new Reply.SendAgain(reason, now(term), line.count()) : new Reply.NotLeader();
+    /** Below wire level 9, a sender without a ticket runs an earlier build, which could not read the reason. */
+    private Reply sendAgain(Request request, Reason reason) {
+        return WireLevel.allows(9) || request.ticket().isPresent()
+                ? new Reply.SendAgain(reason, now(request.term()), line.count())
+                : new Reply.NotLeader();
     }
 
     /**
@@ -396,7 +429,8 @@ final class GroupLeader {
         return decided.thenApply(ofLive -> {
             Iterator<Reply> next = ofLive.iterator();
             List<Reply> replies = new ArrayList<>();
-            taken.forEach(each -> replies.add(each.isLiveAt(now) ? next.next() : sendAgain(term, Reason.EXPIRED)));
+            taken.forEach(
+                    each -> replies.add(each.isLiveAt(now) ? next.next() : sendAgain(each.request(), Reason.EXPIRED)));
             return replies;
         });
     }

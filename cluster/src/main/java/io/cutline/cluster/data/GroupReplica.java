@@ -81,6 +81,17 @@ public final class GroupReplica implements Replica, Checkpoints.Target {
         return clearance.isGiven();
     }
 
+    /** Whether it takes part in its group, and has been seen to lack nothing that it ever acknowledged. */
+    public boolean isBeyondDoubt() {
+        return isReadable() && clearance.stands();
+    }
+
+    /** Whether it leads with no other voter, so that no other disk need have its writes. */
+    boolean leadsAlone() {
+        RaftReplica.Status status = raft.status();
+        return status.role() == RaftReplica.Role.LEADER && status.members().size() == 1;
+    }
+
     /** What it has applied. */
     public Remains remains(boolean everyShard, boolean everyTerm) {
         return new Remains(everyTerm ? machine.lineage() : machine.lineage().recent(), everyShard);
@@ -95,12 +106,15 @@ public final class GroupReplica implements Replica, Checkpoints.Target {
         if (!isCleared()) {
             return CompletableFuture.completedFuture(new GroupCalls.Reply.NotLeader());
         }
-        try {
-            return leader.answer(request, lastCheck);
-        } catch (UncheckedIOException e) {
-            onFailure.accept(e.getCause());
-            throw ErrorCode.UNAVAILABLE.error("the leader's replica cannot be read: ", e.getMessage());
-        }
+        CompletableFuture<GroupCalls.Reply> reply =
+                CompletableFuture.completedFuture(request).thenCompose(_ -> leader.answer(request, lastCheck));
+        return reply.exceptionallyCompose(failure -> {
+            if (failure.getCause() instanceof UncheckedIOException e) {
+                onFailure.accept(e.getCause());
+                throw ErrorCode.UNAVAILABLE.error("the leader's replica cannot be read: ", e.getMessage());
+            }
+            return reply;
+        });
     }
 
     CompletableFuture<Optional<Timeline.Vouched>> committedAt(long early, long late) {

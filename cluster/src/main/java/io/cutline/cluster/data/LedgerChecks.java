@@ -1,5 +1,6 @@
 package io.cutline.cluster.data;
 
+import io.cutline.cluster.witness.Findings;
 import io.cutline.cluster.witness.Testimony;
 import io.cutline.core.rpc.BootClock;
 import io.cutline.core.rpc.Rpc;
@@ -73,19 +74,32 @@ public final class LedgerChecks {
 
     record Question(
             Set<UUID> indices,
-            @Since(9) @Added(tag = 0, skippable = true) Set<UUID> groups) {
-        /** A node that has yet to hear of wire level 9 names no groups. */
+
+            @Since(value = 9, early = true) @Added(tag = 0, skippable = true)
+            Set<UUID> groups) {
+        /** A build of wire level 8 names no groups. */
         boolean isAbout(UUID group) {
             return groups.isEmpty() || groups.contains(group);
         }
     }
 
+    /** @param awaited by group of the question, the silent nodes that may be the only witnesses of its writes */
     record Answer(
             Map<UUID, Floor> floors,
-            @Since(9) @Added(tag = 0, skippable = true) Optional<Testimony> testimony) {}
+
+            @Since(value = 9, early = true) @Added(tag = 0, skippable = true)
+            Optional<Testimony> testimony,
+
+            @Since(value = 9, early = true) @Added(tag = 1, skippable = true)
+            Map<UUID, List<String>> awaited) {}
 
     /** The ledger as it was at some time after {@code askedNanos}, and the testimony of a hearing that began after then. */
-    record Heard(long askedNanos, Map<UUID, Floor> floors, Testimony testimony) {}
+    record Heard(
+            long askedNanos,
+            Set<UUID> groups,
+            Map<UUID, Floor> floors,
+            Testimony testimony,
+            Map<UUID, List<String>> awaited) {}
 
     private static final Rpc<Question, Answer> FLOORS =
             Rpc.of("group.floors", Rpc.Lane.CONTROL, Question.class, Answer.class);
@@ -114,7 +128,7 @@ public final class LedgerChecks {
 
     /** For a cluster without witnesses. */
     public LedgerChecks serving(Supplier<CompletableFuture<byte[]>> ledger, Reader reader) {
-        return serving(() -> CompletableFuture.completedFuture(Testimony.NONE), ledger, reader);
+        return serving(() -> CompletableFuture.completedFuture(Findings.NONE), ledger, reader);
     }
 
     /**
@@ -122,22 +136,41 @@ public final class LedgerChecks {
      * @param ledger gives every post that was committed before the call, or fails. So it also shows that this node led during the hearing
      */
     public LedgerChecks serving(
-            Supplier<CompletableFuture<Testimony>> witnesses,
+            Supplier<CompletableFuture<Findings>> witnesses,
             Supplier<CompletableFuture<byte[]>> ledger,
             Reader reader) {
         transport.serve(
                 FLOORS,
                 (_, question) -> witnesses
                         .get()
-                        .thenCompose(testimony -> ledger.get().thenApply(bytes -> {
-                            Map<UUID, Floor> floors = new HashMap<>(reader.floorsIn(bytes));
-                            floors.keySet().retainAll(question.indices());
-                            return new Answer(
-                                    floors,
-                                    Optional.of(testimony.filter((group, _) -> question.isAbout(group)))
-                                            .filter(own -> !own.isEmpty()));
-                        })));
+                        .thenCompose(findings ->
+                                ledger.get().thenApply(bytes -> answer(question, findings, reader.floorsIn(bytes)))));
         return this;
+    }
+
+    private static Answer answer(Question question, Findings findings, Map<UUID, Floor> allFloors) {
+        Map<UUID, Floor> floors = new HashMap<>(allFloors);
+        floors.keySet().retainAll(question.indices());
+        Map<UUID, List<String>> awaited = new HashMap<>();
+        question.groups().forEach(group -> awaited.put(group, findings.awaitedBy(group)));
+        awaited.values().removeIf(List::isEmpty);
+        Testimony own = findings.testimony().filter((group, _) -> question.isAbout(group));
+        return new Answer(floors, Optional.of(own).filter(some -> !some.isEmpty()), awaited);
+    }
+
+    /**
+     * The other nodes that may know of a write which this node's only replica of the group lacks, by a hearing since this process began. Empty
+     * until there has been one. It asks again while any is awaited, and never waits.
+     */
+    public Optional<List<String>> witnessesAwaitedBy(UUID group) {
+        Optional<List<String>> awaited = heard.filter(answer -> answer.groups().contains(group))
+                .map(answer -> answer.awaited().getOrDefault(group, List.of()).stream()
+                        .filter(node -> !node.equals(transport.self()))
+                        .toList());
+        if (awaited.filter(List::isEmpty).isEmpty()) {
+            ask();
+        }
+        return awaited;
     }
 
     /** On the clock of {@link Heard#askedNanos}. */
@@ -169,8 +202,8 @@ public final class LedgerChecks {
                 .collect(Collectors.toSet());
         call = transport
                 .call(leader.get(), FLOORS, new Question(indices, groups), TIMEOUT)
-                .thenAccept(answer ->
-                        hear(new Heard(now, answer.floors(), answer.testimony().orElse(Testimony.NONE))));
+                .thenAccept(answer -> hear(new Heard(
+                        now, groups, answer.floors(), answer.testimony().orElse(Testimony.NONE), answer.awaited())));
     }
 
     /** Hundreds of small nodes ask at once when an index opens, and must not ask the more for having swamped the leader. */

@@ -18,6 +18,7 @@ import java.util.UUID;
  * @param acknowledged those that a client may have been told of
  * @param flaws as {@link Salvage#copy} gives them
  * @param someIds of its documents, with their shards, if it has no definition. They tell how many shards the index had
+ * @param servedToTheEnd whether it was a voter beyond doubt when its index was deleted
  */
 @Since(9)
 public record PreparedReplica(
@@ -30,7 +31,8 @@ public record PreparedReplica(
         Holdings logged,
         Holdings acknowledged,
         List<String> flaws,
-        Map<String, Integer> someIds) {
+        Map<String, Integer> someIds,
+        boolean servedToTheEnd) {
     /** So many ids fit a larger number of shards than the index had once in 2^64 times. */
     public static final int ENOUGH_IDS = 64;
 

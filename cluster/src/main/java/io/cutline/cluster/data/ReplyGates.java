@@ -23,13 +23,14 @@ import java.util.function.Supplier;
  * of the {@link #now readings}. So a gate that opens at the wrong time costs a round, and never an answer. See journal/gates.md.
  */
 public final class ReplyGates {
+    private static final int WIRE_LEVEL = 9;
     private static final long MOST_CLOSED_NANOS = Duration.ofSeconds(2).toNanos();
 
     /** A lead is noticed only once a gate has opened, and an opening can be lost. */
     private static final int OPENINGS_TO_FORGET_A_LEAD = 3;
 
     /** Names the gates of one round on all nodes, by its assembler's term and a reading of that node. */
-    @Since(9)
+    @Since(value = 9, early = true)
     public record Gate(long term, long number) {
         private boolean isNoLaterThan(Gate other) {
             return term < other.term || (term == other.term && number <= other.number);
@@ -44,7 +45,6 @@ public final class ReplyGates {
     private final Supplier<Timings> timings;
     private final WireLevel level;
     private final AtomicLong lastReading = new AtomicLong(Long.MIN_VALUE);
-    private final AtomicLong mostAheadNanos = new AtomicLong();
 
     /** In the order in which they closed. */
     private final Deque<Closed> closed = new ArrayDeque<>();
@@ -73,24 +73,24 @@ public final class ReplyGates {
         return timings.get();
     }
 
-    /** False while wire level 8 is in force, whose cuts go by clocks and a {@link TimedHold}. */
+    /** False beside a running build of wire level 8. Cuts then go by clocks and a {@link TimedHold}. */
     public boolean areInForce() {
-        return level.inForce() >= 9;
+        return level.isKnownToAll(WIRE_LEVEL);
+    }
+
+    /** False only in a test that plays such a build. */
+    public boolean exist() {
+        return level.newest() >= WIRE_LEVEL;
+    }
+
+    /** Takes in how the assembler makes its cuts. It hears every node, and brackets only while one has no gates. */
+    public void noteBracketing(boolean brackets) {
+        level.noteEarlierPeer(brackets);
     }
 
     /** A reading of this node's clock that is above every earlier one, even if that clock stands still or goes back. */
     public long now() {
-        long clock = scheduler.nanoTime();
-        long reading = lastReading.accumulateAndGet(clock, (last, read) -> Math.max(last + 1, read));
-        if (reading != clock) {
-            mostAheadNanos.accumulateAndGet(reading - scheduler.nanoTime(), Math::max);
-        }
-        return reading;
-    }
-
-    /** What the clock itself showed at such a reading, or less. */
-    long clockAtOrBefore(long reading) {
-        return reading - mostAheadNanos.get();
+        return lastReading.accumulateAndGet(scheduler.nanoTime(), (last, read) -> Math.max(last + 1, read));
     }
 
     /** Gives the reading after which commits are held. A gate whose opening has overtaken this call stays open. */

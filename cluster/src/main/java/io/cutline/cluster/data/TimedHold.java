@@ -5,7 +5,7 @@ import java.time.Duration;
 import java.util.function.Supplier;
 
 /**
- * How long a leader holds each reply after its commit, while wire level 8 is in force. Its assemblers close no gates, and ask about
+ * How long a leader holds each reply after its commit, beside a running build of wire level 8. Assemblers then close no gates, and ask about
  * brackets that they work out from clocks. A group that is written without pause can vouch for none that is wider than its hold. It goes
  * when level 8 does. Thread-safe.
  */

@@ -88,11 +88,6 @@ public final class Timeline {
         return gates.timings();
     }
 
-    /** As {@link ReplyGates#clockAtOrBefore}. */
-    long clockAtOrBefore(long reading) {
-        return gates.clockAtOrBefore(reading);
-    }
-
     /** Notes each shard's newest number, before anything may reveal it. */
     public synchronized Note committed(long[] seqNos, LogLineage lineage) {
         long now = gates.now();

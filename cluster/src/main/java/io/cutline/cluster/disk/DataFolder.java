@@ -1,7 +1,6 @@
 package io.cutline.cluster.disk;
 
 import io.cutline.core.disk.Durable;
-import io.cutline.core.settings.NodeSetting;
 import io.cutline.core.wire.WireLevel;
 import io.cutline.raft.CheckedFile;
 import io.cutline.raft.CorruptReplicaException;
@@ -56,8 +55,8 @@ public final class DataFolder implements RosterDisk, AutoCloseable {
     /** A log takes its room a megabyte at a time, and a shard's commit takes more. */
     private static final long LEAST_FREE_BYTES = 8 << 20;
 
-    /** For merges, restores and rebuilds, beyond what a query that spills must leave. */
-    private static final long WORKING_BYTES = 8L << 30;
+    /** Somewhat more than a node needs in order to lead and to restore, since deleted replicas go only once a second. */
+    private static final long WORKING_BYTES = 768 << 20;
 
     private static final String LOCK = "node.lock";
 
@@ -89,9 +88,16 @@ public final class DataFolder implements RosterDisk, AutoCloseable {
     }
 
     private boolean isRoomNeeded() {
-        long beyondSpill = NodeSetting.SPILL_LEAVES_FREE.value()
-                + Math.min(WORKING_BYTES, root.toFile().getTotalSpace() / 4);
-        return root.toFile().getUsableSpace() < beyondSpill;
+        return hasLessFreeThan(Math.min(WORKING_BYTES, root.toFile().getTotalSpace() / 20 * 3));
+    }
+
+    private boolean hasLessFreeThan(long bytes) {
+        return root.toFile().getUsableSpace() < bytes;
+    }
+
+    /** Gives up deleted replicas, oldest first, until so much is free. For work that would otherwise fail. It waits for the disk. */
+    public void makeRoom(long freeBytes) {
+        deleted.purgeWhile(() -> hasLessFreeThan(freeBytes));
     }
 
     public DeletedReplicas deleted() {

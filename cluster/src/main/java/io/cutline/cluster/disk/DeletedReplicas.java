@@ -110,9 +110,13 @@ public final class DeletedReplicas {
 
     /** Deletes those that are due. It may take as long as the disk does. */
     public void purge() {
+        purgeWhile(isRoomNeeded);
+    }
+
+    void purgeWhile(BooleanSupplier lacksRoom) {
         try {
             IOUtils.rm(endAdoptions().toArray(Path[]::new));
-            for (Optional<Path> due = nextDue(); due.isPresent(); due = nextDue()) {
+            for (Optional<Path> due = nextDue(lacksRoom); due.isPresent(); due = nextDue(lacksRoom)) {
                 IOUtils.rm(due.get());
             }
         } catch (IOException e) {
@@ -121,13 +125,13 @@ public final class DeletedReplicas {
     }
 
     /** Renames first, so that a crash leaves no half of an index. */
-    private synchronized Optional<Path> nextDue() throws IOException {
+    private synchronized Optional<Path> nextDue(BooleanSupplier lacksRoom) throws IOException {
         Map.Entry<Path, Long> oldest = keptNanos.entrySet().stream()
                 .filter(kept -> !adoptions.holds(kept.getKey()))
                 .findFirst()
                 .orElse(null);
         if (oldest == null
-                || (clock.getAsLong() - oldest.getValue() < KEEP_FOR.toNanos() && !isRoomNeeded.getAsBoolean())) {
+                || (clock.getAsLong() - oldest.getValue() < KEEP_FOR.toNanos() && !lacksRoom.getAsBoolean())) {
             return Optional.empty();
         }
         Path doomed = trash.resolve(UUID.randomUUID().toString());

@@ -23,6 +23,9 @@ public final class ReplicaFolder {
         /** The replica holds writes that its group has lost. */
         public static final Mark AHEAD = new Mark("ahead");
 
+        /** The replica was a voter beyond doubt when its index was deleted, so it has all that it ever acknowledged. */
+        public static final Mark SERVED_TO_THE_END = new Mark("served-to-the-end");
+
         /** The replica was found to be {@link #AHEAD} in this epoch of its index. */
         public static Mark aheadIn(int epoch) {
             return new Mark("ahead-in-epoch-" + epoch);

@@ -25,7 +25,9 @@ public final class KeptSightings {
     private KeptSightings(MetadataClient metadata, Path file, long boot) {
         this.metadata = metadata;
         this.file = file;
-        this.boot = Long.toString(boot);
+        // 09c368c4 names the boot by its number alone. Its lines are passed over, since it may count only from when it
+        // first saw a cut.
+        this.boot = "boot-" + boot;
         written = read();
     }
 

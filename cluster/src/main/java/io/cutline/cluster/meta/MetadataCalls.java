@@ -63,6 +63,7 @@ final class MetadataCalls {
      * @param mayBeDeposed no quorum has lately confirmed the leader, or it is behind the caller
      * @param now the leader's time as it answered
      * @param shunned the nodes that a new index should keep off, worst first
+     * @param takesTickets false from a build of wire level 8
      */
     record Answer(
             StateUpdate stateUpdate,
@@ -70,9 +71,12 @@ final class MetadataCalls {
             @Added(tag = 3) long writeLeaseMillis,
             @Added(tag = 4) boolean mayBeDeposed,
             @Since(8) @Added(tag = 5, skippable = true) Optional<LeaderTime> now,
-            @Since(8) @Added(tag = 6, skippable = true) List<String> shunned) {
+            @Since(8) @Added(tag = 6, skippable = true) List<String> shunned,
+
+            @Since(value = 9, early = true) @Added(tag = 7, skippable = true)
+            boolean takesTickets) {
         static Answer turningAway(StateUpdate why, boolean mayBeDeposed) {
-            return new Answer(why, 0, 0, mayBeDeposed, Optional.empty(), List.of());
+            return new Answer(why, 0, 0, mayBeDeposed, Optional.empty(), List.of(), true);
         }
     }
 
@@ -83,14 +87,14 @@ final class MetadataCalls {
     record Word(String leader, NodeInfo node) {}
 
     /** Asks for a place among the changes. See {@link Ticket#roundTripNanos}. */
-    @Since(9)
+    @Since(value = 9, early = true)
     record Reservation(UUID request, long roundTripNanos) {}
 
     /** The number of the ticket for that place, and the leader's time. */
-    @Since(9)
+    @Since(value = 9, early = true)
     record Reserved(long number, LeaderTime now) {}
 
-    @Since(9)
+    @Since(value = 9, early = true)
     record Proposal(MetadataMachine.Request request, Ticket ticket) {}
 
     /**
@@ -138,7 +142,7 @@ final class MetadataCalls {
     static final Rpc<Proposal, MetadataMachine.Outcome> PROPOSE =
             Rpc.of("meta.propose", Rpc.Lane.CONTROL, Proposal.class, MetadataMachine.Outcome.class);
 
-    /** For a command that takes no ticket, and for any below wire level 9. */
+    /** For a command that takes no ticket, and for any to a leader of a build without tickets. */
     static final Rpc<MetadataMachine.Request, MetadataMachine.Outcome> SUBMIT =
             Rpc.of("meta.submit", Rpc.Lane.CONTROL, MetadataMachine.Request.class, MetadataMachine.Outcome.class);
 

@@ -75,6 +75,9 @@ public final class MetadataClient implements MetadataView {
     /** By voter. */
     private final Map<String, LeaderTime.Heard> leaderTimes = new ConcurrentHashMap<>();
 
+    /** The voters whose last answer came from a build of wire level 8. */
+    private final Set<String> ticketless = ConcurrentHashMap.newKeySet();
+
     private volatile VersionedState versionedState = new VersionedState(MetadataCalls.Stamp.NONE, ClusterState.EMPTY);
     private volatile Optional<String> halt = Optional.empty();
     private volatile Predicate<UUID> hasClosed = _ -> false;
@@ -347,9 +350,13 @@ public final class MetadataClient implements MetadataView {
                                     scheduler));
         }
 
-        /** Below wire level 9 it has no ticket. The leader still answers first, or a change could wait in a broken link while its client gives up. */
+        private boolean needsTicketOf(String leader) {
+            return MetadataCalls.takesATicket(command) && (WireLevel.allows(9) || !ticketless.contains(leader));
+        }
+
+        /** A leader without tickets still answers first, or a change could wait in a broken link while its client gives up. */
         private CompletableFuture<Optional<Long>> hearFrom(String leader, Duration timeout) {
-            if (WireLevel.allows(9) && MetadataCalls.takesATicket(command)) {
+            if (needsTicketOf(leader)) {
                 return transport
                         .call(leader, MetadataCalls.RESERVE, new MetadataCalls.Reservation(id, roundTripNanos), timeout)
                         .thenApply(reserved -> {
@@ -366,6 +373,9 @@ public final class MetadataClient implements MetadataView {
 
         private CompletableFuture<MetadataMachine.Outcome> send(
                 String leader, Optional<Long> ticket, Duration timeout) {
+            if (ticket.isEmpty() && needsTicketOf(leader)) {
+                throw ErrorCode.UNAVAILABLE.error("the metadata's leader has just been upgraded");
+            }
             // A client may hang up at any time, and then read or write documents. So what is sent for one lasts only as
             // long as this attempt.
             long spareNanos = asker.equals(ClientPresence.THE_NODE)
@@ -543,6 +553,11 @@ public final class MetadataClient implements MetadataView {
                 .thenComposeAsync(
                         answer -> {
                             shunned = answer.shunned();
+                            if (answer.takesTickets()) {
+                                ticketless.remove(node);
+                            } else {
+                                ticketless.add(node);
+                            }
                             answer.now()
                                     .ifPresent(said ->
                                             leaderTimes.put(node, new LeaderTime.Heard(said, awakeClock.nanoTime())));

@@ -172,7 +172,8 @@ final class MetadataLeader {
                 grant.writes().toMillis(),
                 behind || !grants.wasLatelyConfirmed(askedNanos),
                 Optional.of(time()),
-                disks.shunned());
+                disks.shunned(),
+                true);
     }
 
     private LeaderTime time() {

@@ -1,6 +1,7 @@
 package io.cutline.cluster.meta;
 
 import io.cutline.cluster.witness.Testimony;
+import io.cutline.cluster.witness.WitnessRoll;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.wire.Added;
@@ -82,7 +83,8 @@ final class MetadataMachine implements Machine {
             ClusterState state,
             byte[] metadataBlob,
             Map<UUID, Outcome> outcomes,
-            @Since(9) @Added(tag = 20, skippable = true) Optional<Testimony> testimony) {}
+            @Since(9) @Added(tag = 20, skippable = true) Optional<Testimony> testimony,
+            @Since(9) @Added(tag = 21, skippable = true) Optional<WitnessRoll> witnessRoll) {}
 
     private final Path folder;
     private final Runnable onChange;
@@ -90,6 +92,7 @@ final class MetadataMachine implements Machine {
     private volatile ClusterState state = ClusterState.EMPTY;
     private volatile byte[] metadataBlob = new byte[0];
     private volatile Testimony testimony = Testimony.NONE;
+    private volatile WitnessRoll witnessRoll = WitnessRoll.EMPTY;
     private volatile Position durable = Position.NONE;
     private int entriesSinceCheckpoint;
 
@@ -106,6 +109,10 @@ final class MetadataMachine implements Machine {
 
     byte[] metadataBlob() {
         return metadataBlob;
+    }
+
+    WitnessRoll witnessRoll() {
+        return witnessRoll;
     }
 
     Testimony testimony() {
@@ -163,6 +170,7 @@ final class MetadataMachine implements Machine {
             return new Refused(coded.code(), coded.getMessage());
         }
         if (next.version() != state.version()) {
+            witnessRoll = witnessRoll.after(next);
             state = next;
             onChange.run();
         }
@@ -174,7 +182,8 @@ final class MetadataMachine implements Machine {
             CheckedFile.write(
                     folder.resolve(FILE),
                     Checkpoint.class,
-                    new Checkpoint(position, state, metadataBlob, outcomes, Optional.of(testimony)));
+                    new Checkpoint(
+                            position, state, metadataBlob, outcomes, Optional.of(testimony), Optional.of(witnessRoll)));
             durable = position;
         } catch (IOException e) {
             LOG.warn("Could not checkpoint the metadata, so its log grows: {}", e.toString());
@@ -182,6 +191,7 @@ final class MetadataMachine implements Machine {
     }
 
     private void restore(Checkpoint checkpoint) {
+        witnessRoll = checkpoint.witnessRoll().orElseGet(() -> WitnessRoll.beginningIn(checkpoint.state()));
         state = checkpoint.state();
         metadataBlob = checkpoint.metadataBlob();
         testimony = checkpoint.testimony().orElse(Testimony.NONE);

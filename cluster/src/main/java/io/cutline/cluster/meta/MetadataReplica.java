@@ -1,6 +1,7 @@
 package io.cutline.cluster.meta;
 
 import io.cutline.cluster.witness.Testimony;
+import io.cutline.cluster.witness.WitnessRoll;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.metadata.ClusterState;
@@ -39,6 +40,10 @@ public final class MetadataReplica implements Replica {
 
     byte[] metadataBlob() {
         return machine.metadataBlob();
+    }
+
+    WitnessRoll witnessRoll() {
+        return machine.witnessRoll();
     }
 
     Testimony testimony() {

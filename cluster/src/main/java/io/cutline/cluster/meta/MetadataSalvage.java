@@ -39,7 +39,12 @@ public final class MetadataSalvage {
                 into.resolve("checkpoint"),
                 MetadataMachine.Checkpoint.class,
                 new MetadataMachine.Checkpoint(
-                        start, base, machine.metadataBlob(), Map.of(), Optional.of(machine.testimony())));
+                        start,
+                        base,
+                        machine.metadataBlob(),
+                        Map.of(),
+                        Optional.of(machine.testimony()),
+                        Optional.empty()));
         log(into, group).beginAfter(start, List.of(self));
     }
 

@@ -4,6 +4,7 @@ import io.cutline.cluster.disk.ReplicaFolder;
 import io.cutline.cluster.witness.Testimony;
 import io.cutline.cluster.witness.TestimonyLog;
 import io.cutline.cluster.witness.Verdicts;
+import io.cutline.cluster.witness.WitnessRoll;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
@@ -225,6 +226,11 @@ public final class MetadataService implements MetadataBlob, TestimonyLog {
     @Override
     public ClusterState appliedState() {
         return replica.map(MetadataReplica::state).orElse(ClusterState.EMPTY);
+    }
+
+    @Override
+    public WitnessRoll witnessRoll() {
+        return replica.map(MetadataReplica::witnessRoll).orElse(WitnessRoll.EMPTY);
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.cutline.cluster.meta;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
+import io.cutline.core.wire.Added;
 import io.cutline.core.wire.Since;
 import io.cutline.metadata.FormerNames;
 import io.cutline.metadata.NamedCut;
@@ -22,12 +23,23 @@ public final class NameInheritance {
     private static final Rpc<Request, FormerNames.Memory> ASK =
             Rpc.of("meta.formerNames", Rpc.Lane.QUERY, Request.class, FormerNames.Memory.class);
 
-    /** By pin, as {@link MetadataClient#listedFor}. */
+    /**
+     * By pin, as {@link MetadataClient#listedFor}.
+     *
+     * @param areProved false from 09c368c4, which may count only from when it first saw a cut
+     */
     @Since(8)
-    record Ages(Map<UUID, Long> nanos) {}
+    record Ages(
+            Map<UUID, Long> nanos,
 
-    private static final Rpc<Request, Ages> ASK_AGES =
-            Rpc.of("meta.cutAges", Rpc.Lane.QUERY, Request.class, Ages.class);
+            @Since(value = 9, early = true) @Added(tag = 0, skippable = true)
+            boolean areProved) {
+        Map<UUID, Long> proved() {
+            return areProved ? nanos : Map.of();
+        }
+    }
+
+    static final Rpc<Request, Ages> ASK_AGES = Rpc.of("meta.cutAges", Rpc.Lane.QUERY, Request.class, Ages.class);
 
     private NameInheritance() {}
 
@@ -40,7 +52,7 @@ public final class NameInheritance {
             for (NamedCut cut : metadata.state().namedCuts()) {
                 metadata.listedFor(cut).ifPresent(age -> known.put(cut.pin(), age.toNanos()));
             }
-            return CompletableFuture.completedFuture(new Ages(known));
+            return CompletableFuture.completedFuture(new Ages(known, true));
         });
         metadata.joined()
                 .thenRun(() -> metadata.state().metadata().members().stream()
@@ -51,7 +63,7 @@ public final class NameInheritance {
                             transport.call(voter, ASK, new Request(), TIMEOUT).thenAccept(own::inherit);
                             transport
                                     .call(voter, ASK_AGES, new Request(), TIMEOUT)
-                                    .thenAccept(ages -> ages.nanos()
+                                    .thenAccept(ages -> ages.proved()
                                             .forEach((pin, age) ->
                                                     metadata.cutSightings().inherit(pin, askedNanos - age)));
                         }));

@@ -125,6 +125,7 @@ final class ManagedReplica {
                     open = Optional.of(replica);
                     become(ReplicaCondition::opened);
                     tend(replica);
+                    markIfDeleted(replica, assignment.group());
                 } catch (LostEntriesException e) {
                     markAhead();
                     throw e;
@@ -143,6 +144,21 @@ final class ManagedReplica {
                 failures.failed(System.nanoTime());
             }
             noteFailure(e);
+        }
+    }
+
+    /** An adoption takes the word only of voters with this mark. Without it the replica is merely doubted, so a failure stops nothing. */
+    private void markIfDeleted(OpenReplica replica, GroupInfo group) {
+        boolean isCurrent = replica.replica() instanceof GroupReplica own
+                && own.isBeyondDoubt()
+                && replica.hasJoined(group, context.self())
+                && !condition.get().damaged();
+        try {
+            if (isCurrent && files.isAVoterOfADeletionIn(context.metadata().state())) {
+                folder.set(Mark.SERVED_TO_THE_END, true);
+            }
+        } catch (IOException e) {
+            LOG.warn("Cannot note that the replica of group {} served until its deletion: {}", id, e.toString());
         }
     }
 
@@ -463,7 +479,8 @@ final class ManagedReplica {
                             now.trouble(),
                             remains(now, everyTerm),
                             open.filter(replica -> !replica.replica().isCleared())
-                                    .isPresent());
+                                    .isPresent(),
+                            running.isEmpty() && context.starts().awaitsAWitness(id));
                 });
     }
 

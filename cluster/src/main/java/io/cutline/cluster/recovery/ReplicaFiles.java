@@ -77,6 +77,15 @@ record ReplicaFiles(UUID id, String self, ReplicaFolder folder, DeletedReplicas 
                 wasAssigned);
     }
 
+    /** Whether its group is being deleted, and had not gone on without this replica. */
+    boolean isAVoterOfADeletionIn(ClusterState state) {
+        return state.deletions().values().stream()
+                .flatMap(deletion -> deletion.groups().stream())
+                .filter(group -> group.id().equals(id))
+                .anyMatch(group ->
+                        group.voterHosts().contains(self) && !marked(group).predatesRescue());
+    }
+
     Optional<GroupInfo> groupIn(ClusterState state) {
         return state.groups().filter(group -> group.id().equals(id)).findAny();
     }

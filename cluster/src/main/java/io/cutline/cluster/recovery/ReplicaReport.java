@@ -2,6 +2,7 @@ package io.cutline.cluster.recovery;
 
 import io.cutline.cluster.data.Remains;
 import io.cutline.core.wire.Added;
+import io.cutline.core.wire.Since;
 import io.cutline.raft.RaftReplica;
 import java.util.Optional;
 
@@ -14,6 +15,7 @@ import java.util.Optional;
  * @param trouble why it last failed, or nothing
  * @param remains what an index's group would keep if it went on from this replica alone
  * @param uncleared it is open, and would not serve if it led
+ * @param awaitsAWitness it is an only replica that stays closed, since a silent node may know of writes that it lacks
  */
 public record ReplicaReport(
         boolean intact,
@@ -21,9 +23,12 @@ public record ReplicaReport(
         boolean stopping,
         String trouble,
         @Added(tag = 10) Optional<Remains> remains,
-        @Added(tag = 11) boolean uncleared) {
+        @Added(tag = 11) boolean uncleared,
+
+        @Since(value = 9, early = true) @Added(tag = 12, skippable = true)
+        boolean awaitsAWitness) {
     public ReplicaReport(boolean intact, Optional<Running> running, boolean stopping, String trouble) {
-        this(intact, running, stopping, trouble, Optional.empty(), false);
+        this(intact, running, stopping, trouble, Optional.empty(), false, false);
     }
 
     /**

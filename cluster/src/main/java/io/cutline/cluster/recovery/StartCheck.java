@@ -2,6 +2,7 @@ package io.cutline.cluster.recovery;
 
 import com.google.common.primitives.Longs;
 import io.cutline.cluster.data.LastWrite;
+import io.cutline.cluster.data.LedgerChecks;
 import io.cutline.cluster.disk.DataFolder;
 import io.cutline.cluster.disk.ReplicaFolder;
 import io.cutline.cluster.disk.ReplicaFolder.Mark;
@@ -21,7 +22,9 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -42,11 +45,21 @@ public final class StartCheck {
     private final NodeInfo self;
     private final MetadataClient metadata;
     private final DataFolder folder;
+    private final LedgerChecks ledger;
     private final Supplier<ClusterState> onDisk;
     private final Set<LastServed> unmatched = ConcurrentHashMap.newKeySet();
 
+    /** By group, the epoch in which this process found an only replica that had not stopped cleanly, until that doubt has ended. */
+    private final Map<UUID, OptionalInt> crashedIn = new ConcurrentHashMap<>();
+
     /** @param onDisk gives the state that this node has stored */
-    public StartCheck(NodeInfo self, MetadataClient metadata, DataFolder folder, Supplier<ClusterState> onDisk) {
+    public StartCheck(
+            NodeInfo self,
+            MetadataClient metadata,
+            DataFolder folder,
+            Supplier<ClusterState> onDisk,
+            LedgerChecks ledger) {
+        this.ledger = ledger;
         this.self = self;
         this.metadata = metadata;
         this.folder = folder;
@@ -56,6 +69,8 @@ public final class StartCheck {
     /** Why the replica must not be opened or made now. */
     Optional<String> objectionTo(GroupInfo group) {
         ReplicaFolder replica = folder.replica(group.id());
+        crashedIn.computeIfAbsent(
+                group.id(), _ -> mayHaveCrashedAlone(group) ? epochOf(group.id()) : OptionalInt.empty());
         if (group.shardCount() > 0
                 && !replica.exists()
                 && onDisk.get()
@@ -71,7 +86,58 @@ public final class StartCheck {
                                 .filter(this::mayStillBeServed)
                                 .map(
                                         _ ->
-                                                "it may be the only replica, and opens once the write lease of its node's last process has lapsed"));
+                                                "it may be the only replica, and opens once the write lease of its node's last process has lapsed"))
+                .or(() -> needOfWitnesses(group.id()));
+    }
+
+    private boolean mayHaveCrashedAlone(GroupInfo group) {
+        return group.shardCount() > 0
+                && group.started()
+                && group.mayBeAloneOn(self.name())
+                && metadata.state().nodes().size() > 1
+                && folder.replica(group.id()).has(Mark.WHOLE)
+                && noteOn(group).flatMap(LastServed::stop).isEmpty();
+    }
+
+    private OptionalInt epochOf(UUID group) {
+        return metadata.state().indexOf(group).stream()
+                .mapToInt(IndexInfo::epoch)
+                .findAny();
+    }
+
+    /** A volume that was rolled back looks like a crash, and any one peer may be the only witness of its last writes. */
+    private Optional<String> needOfWitnesses(UUID group) {
+        Optional<List<String>> awaited = witnessesAwaitedBy(group);
+        if (awaited.isEmpty()) {
+            return Optional.of(
+                    "it is the only replica, and opens once the other nodes have been asked about its last writes");
+        }
+        if (awaited.get().isEmpty()) {
+            crashedIn.put(group, OptionalInt.empty());
+            return Optional.empty();
+        }
+        return Optional.of(
+                ("it is the only replica, and did not stop cleanly. The silent nodes %s may know of writes that this disk lacks. "
+                                + "Start them. To go on without their word, run: cutline admin accept-data-loss %s")
+                        .formatted(
+                                awaited.get(),
+                                metadata.state()
+                                        .indexOf(group)
+                                        .map(IndexInfo::name)
+                                        .orElse("")));
+    }
+
+    /** The next epoch, which only an operator begins, ends the doubt. */
+    private Optional<List<String>> witnessesAwaitedBy(UUID group) {
+        OptionalInt epoch = crashedIn.getOrDefault(group, OptionalInt.empty());
+        return epoch.isPresent() && epoch.equals(epochOf(group))
+                ? ledger.witnessesAwaitedBy(group)
+                : Optional.of(List.of());
+    }
+
+    /** Whether the replica stays closed for want of a silent node's word. */
+    boolean awaitsAWitness(UUID group) {
+        return witnessesAwaitedBy(group).filter(nodes -> !nodes.isEmpty()).isPresent();
     }
 
     /** A reboot looks like a clone of the volume on another machine, beside which the original may run. */
@@ -122,6 +188,7 @@ public final class StartCheck {
      * time of a clean stop would otherwise pass for current later on.
      */
     CompletableFuture<Void> resume(GroupInfo group) {
+        crashedIn.put(group.id(), OptionalInt.empty());
         return noteOn(group)
                 .map(note -> metadata.submit(new Command.Resume(
                                 note, self.transport(), process().incarnation()))

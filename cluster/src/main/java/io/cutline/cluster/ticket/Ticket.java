@@ -8,7 +8,7 @@ import io.cutline.core.wire.Since;
  *
  * @param roundTripNanos how long this request's last attempt took to be sent back, or 0. It only decides how long a place is kept
  */
-@Since(9)
+@Since(value = 9, early = true)
 public record Ticket(long number, long roundTripNanos) {
     /** The number of a sender that has heard none. */
     public static final long UNHEARD = 0;

@@ -39,6 +39,9 @@ public final class TicketLine {
     /** A sender that needs longer would stall a hot key. Its requests get in only when their keys are quiet for a round trip. */
     private static final Duration MOST_HOLD = Duration.ofSeconds(2);
 
+    /** A read is never sent back, so it needs no id of its own. */
+    private static final UUID OF_READS = new UUID(0, 0);
+
     private enum State {
         RESERVED,
         TAKEN,
@@ -97,6 +100,15 @@ public final class TicketLine {
             UUID id, int[] keys, Supplier<CompletableFuture<R>> pass) {
         Optional.ofNullable(reserved.get(id)).ifPresent(place -> lapse(id, place));
         return take(id, join(keys), pass);
+    }
+
+    /**
+     * Gives a read its turn. A request for its keys that comes afterwards is sent back, unless its sender has looked since.
+     *
+     * @param keys none stands for all
+     */
+    public synchronized <R> CompletableFuture<R> enterToRead(int[] keys, Supplier<CompletableFuture<R>> pass) {
+        return take(OF_READS, join(keys), pass);
     }
 
     /** Keeps a place for a request that is being sent back, unless it has one. Any {@link #count} from now on is a ticket for it. */

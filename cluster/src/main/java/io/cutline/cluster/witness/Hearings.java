@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -27,18 +28,18 @@ public final class Hearings {
     private static final Duration RELAY_ALLOWANCE = Duration.ofMillis(300);
 
     /** @param leadership drawn at random for each term of the metadata's leader, since old disks use a term's number again */
-    @Since(9)
+    @Since(value = 9, early = true)
     record Id(long leadership, long number) {}
 
     /** All that was said in that hearing is stored, but for what these nodes said. */
-    @Since(9)
+    @Since(value = 9, early = true)
     record Stored(Id hearing, List<String> unheard) {}
 
     /**
      * @param below the nodes that the receiver asks in turn
      * @param toJudge by node, the stored entries of its groups that no leader has yet been found to have
      */
-    @Since(9)
+    @Since(value = 9, early = true)
     record Question(
             Id id, long patienceNanos, Optional<Stored> stored, List<String> below, Map<String, Testimony> toJudge) {
         Question toward(Tree.Branch branch) {
@@ -48,7 +49,7 @@ public final class Hearings {
         }
     }
 
-    @Since(9)
+    @Since(value = 9, early = true)
     record Answer(Testimony testimony, Verdicts verdicts, List<String> unheard) {
         static final Answer NONE = new Answer(Testimony.NONE, Verdicts.NONE, List.of());
 
@@ -67,26 +68,31 @@ public final class Hearings {
     private final Transport transport;
     private final Scheduler scheduler;
     private final Witness witness;
+    private final Supplier<Testimony> ofOnlyVoters;
     private final Function<Testimony, CompletableFuture<Verdicts>> judge;
     private final Tree tree;
     private Optional<Said> said = Optional.empty();
 
-    /** @param judge holds the testimony against the replicas that lead here */
+    /**
+     * @param ofOnlyVoters gives what the only voters here say of themselves
+     * @param judge holds the testimony against the replicas that lead here
+     */
     public Hearings(
             Transport transport,
             Scheduler scheduler,
             Witness witness,
+            Supplier<Testimony> ofOnlyVoters,
             Function<Testimony, CompletableFuture<Verdicts>> judge,
             Tree tree) {
         this.transport = transport;
         this.scheduler = scheduler;
         this.witness = witness;
+        this.ofOnlyVoters = ofOnlyVoters;
         this.judge = judge;
         this.tree = tree;
         transport.serve(
                 HEAR,
                 (_, question) -> CompletableFuture.completedFuture(question).thenComposeAsync(this::answer, scheduler));
-        PeerWitnesses.serve(transport, witness);
     }
 
     private CompletableFuture<Answer> answer(Question question) {
@@ -111,6 +117,7 @@ public final class Hearings {
                 .isEmpty()) {
             witness.doubtStored();
         }
+        ofOnlyVoters.get().byGroup().forEach((group, entries) -> entries.forEach(entry -> witness.saw(group, entry)));
         Testimony own = witness.testify();
         if (said.filter(last -> last.hearing().equals(question.id())).isEmpty()) {
             said = Optional.of(new Said(question.id(), own));

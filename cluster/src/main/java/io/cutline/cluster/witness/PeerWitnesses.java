@@ -15,20 +15,22 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
 
 /**
- * Makes another node a witness, for an only voter that answers its own node. Otherwise nothing outside this machine would know of the entry.
+ * Has another node note an only voter's entry on its disk, before a client hears of it. So every acknowledged write is known to two disks.
  * A node that reaches no other goes on without one, as promise 8 demands. Thread-safe.
  */
 public final class PeerWitnesses {
-    /** More peers are told after this long, and again whenever the wait has doubled. So a peer that falls silent costs this much, once. */
+    /** More peers are told once the first is this much later than usual, and again whenever the wait has doubled. So a peer that falls silent costs this much, once. */
     private static final Duration WIDEN_AFTER = Duration.ofMillis(10);
 
+    private static final long MOST_USUAL_NANOS = Duration.ofMillis(100).toNanos();
     private static final int WIDEN_BY = 3;
     private static final Duration PATIENCE = OtherClocks.CATCH_UP_PATIENCE;
     private static final Duration CALL_LIMIT = Duration.ofSeconds(5);
 
-    @Since(9)
+    @Since(value = 9, early = true)
     record Sight(UUID group, WitnessedEntry entry) {}
 
     private record Telling(WitnessedEntry entry, CompletableFuture<Void> ended) {}
@@ -48,6 +50,9 @@ public final class PeerWitnesses {
     /** Whether a telling has run out of patience, and no peer has answered since. */
     private volatile boolean areOutOfReach;
 
+    /** What the last telling took from its call to its reply, which is mostly a sync. */
+    private volatile long usualNanos;
+
     private int turn;
 
     public PeerWitnesses(Transport transport, Scheduler scheduler, MetadataView catalog) {
@@ -56,14 +61,13 @@ public final class PeerWitnesses {
         this.catalog = catalog;
     }
 
-    static void serve(Transport transport, Witness witness) {
-        transport.serve(TELL, (_, sight) -> {
-            witness.saw(sight.group(), sight.entry());
-            return CompletableFuture.completedFuture(Rpc.Empty.INSTANCE);
-        });
+    /** @param keep completes once the entry would outlast this process and a loss of power */
+    public static void serve(Transport transport, BiFunction<UUID, WitnessedEntry, CompletableFuture<?>> keep) {
+        transport.serve(
+                TELL, (_, sight) -> keep.apply(sight.group(), sight.entry()).thenApply(_ -> Rpc.Empty.INSTANCE));
     }
 
-    /** Completes once another node has heard of the entry, or none can be reached. Never fails. */
+    /** Completes once another node has noted the entry, or none can be reached. Never fails. */
     public CompletableFuture<Void> tell(UUID group, WitnessedEntry entry) {
         Telling own = new Telling(entry, new CompletableFuture<>());
         Telling shared = lastTelling.merge(group, own, (last, _) -> last.entry().implies(entry) ? last : own);
@@ -88,7 +92,7 @@ public final class PeerWitnesses {
         if (first.isEmpty() || isHopeless) {
             ended.complete(null);
         } else {
-            widenAfter(WIDEN_AFTER, Duration.ZERO, sight, ended);
+            widenAfter(WIDEN_AFTER.plusNanos(2 * usualNanos), Duration.ZERO, sight, ended);
         }
     }
 
@@ -107,10 +111,12 @@ public final class PeerWitnesses {
     }
 
     private void call(String peer, Sight sight, CompletableFuture<Void> ended) {
+        long sentNanos = scheduler.nanoTime();
         transport.call(peer, TELL, sight, CALL_LIMIT).thenRun(() -> {
             areOutOfReach = false;
             if (!ended.isDone()) {
                 quickest = Optional.of(peer);
+                usualNanos = Math.min(scheduler.nanoTime() - sentNanos, MOST_USUAL_NANOS);
                 ended.complete(null);
             }
         });

@@ -18,7 +18,7 @@ import java.util.stream.Stream;
  *
  * @param byGroup the last entry of each recent term, newest first
  */
-@Since(9)
+@Since(value = 9, early = true)
 public record Testimony(Map<UUID, List<WitnessedEntry>> byGroup) {
     public static final Testimony NONE = new Testimony(Map.of());
 

@@ -14,6 +14,7 @@ import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /**
  * Holds {@link Hearings} while this node leads the metadata, one at a time, and stores what witnesses say, whether or not cuts are made. It shows each
@@ -28,7 +29,7 @@ public final class TestimonyCollector {
     private final RandomGenerator random;
 
     /** For those who wait for a hearing that has yet to begin. */
-    private CompletableFuture<Void> next = new CompletableFuture<>();
+    private CompletableFuture<Findings> next = new CompletableFuture<>();
 
     private boolean isAwaited;
     private boolean isUnderWay;
@@ -39,6 +40,9 @@ public final class TestimonyCollector {
     /** What is stored, and no leader of its group has been found to have in this term of the metadata. */
     private Testimony unjudged = Testimony.NONE;
 
+    /** What the log cannot hold until the upgrade is finished. Witnesses tell it again to the next leader. */
+    private Testimony unlogged = Testimony.NONE;
+
     public TestimonyCollector(Hearings hearings, TestimonyLog log, Scheduler scheduler, RandomGenerator random) {
         this.random = random;
         this.hearings = hearings;
@@ -48,37 +52,37 @@ public final class TestimonyCollector {
     }
 
     /**
-     * All that binds of the stored testimony, after a hearing that began after this call. A node that is listed as up is waited for, though not for
+     * What is known after a hearing that began after this call. A node that is listed as up is waited for, though not for
      * long. Fails unless this node has led the metadata meanwhile, which the caller must yet confirm. Any thread may call it.
      */
-    public CompletableFuture<Testimony> hearAll() {
+    public CompletableFuture<Findings> hearAll() {
         return CompletableFuture.completedFuture(null)
                 .thenComposeAsync(
                         _ -> {
-                            CompletableFuture<Void> hearing = next;
+                            CompletableFuture<Findings> hearing = next;
                             isAwaited = true;
                             begin();
                             return hearing;
                         },
-                        scheduler)
-                .thenApply(_ -> log.testimony().bindingIn(log.appliedState()));
+                        scheduler);
     }
 
     private void begin() {
         if (isUnderWay) {
             return;
         }
-        CompletableFuture<Void> hearing = next;
+        CompletableFuture<Findings> hearing = next;
         next = new CompletableFuture<>();
         isAwaited = false;
         isUnderWay = true;
         CompletableFuture.completedFuture(log.leadingTerm())
                 .thenCompose(this::hear)
                 .whenCompleteAsync(
-                        (_, failure) -> {
+                        (unheard, failure) -> {
                             isUnderWay = false;
                             if (failure == null) {
-                                hearing.complete(null);
+                                hearing.complete(new Findings(
+                                        known().bindingIn(log.appliedState()), unheard, log.witnessRoll()));
                             } else {
                                 hearing.completeExceptionally(failure);
                             }
@@ -89,18 +93,25 @@ public final class TestimonyCollector {
                         scheduler);
     }
 
-    private CompletableFuture<Void> hear(OptionalLong leading) {
+    private Testimony known() {
+        return log.testimony().plus(unlogged);
+    }
+
+    /** Gives the nodes that were not heard. Beside a build without witnesses nobody is asked, or waited for. */
+    private CompletableFuture<List<String>> hear(OptionalLong leading) {
         ClusterState state = log.appliedState();
         if (leading.isEmpty()) {
             return CompletableFuture.failedFuture(ErrorCode.UNAVAILABLE.error("this node does not lead the metadata"));
         }
-        if (!WireLevel.allows(WIRE_LEVEL) || state.indices().values().stream().noneMatch(IndexInfo::open)) {
-            return CompletableFuture.completedFuture(null);
+        if (!WireLevel.ofProcess().isKnownToAll(WIRE_LEVEL)
+                || state.indices().values().stream().noneMatch(IndexInfo::open)) {
+            return CompletableFuture.completedFuture(List.of());
         }
         long term = leading.getAsLong();
         if (term != lastTerm) {
             lastTerm = term;
             last = new Hearings.Id(random.nextLong(), 0);
+            unlogged = Testimony.NONE;
             unjudged = log.testimony();
         }
         unjudged = unjudged.bindingIn(state);
@@ -109,7 +120,11 @@ public final class TestimonyCollector {
         List<String> up = state.nodes().keySet().stream().filter(state::isUp).toList();
         Hearings.Question question = new Hearings.Question(
                 id, Timings.of(state).patienceWithWitness().toNanos(), stored, List.of(), byVoter(state));
-        return hearings.ask(up, question).thenCompose(answer -> conclude(term, id, answer));
+        Stream<String> down = state.nodes().keySet().stream().filter(node -> !state.isUp(node));
+        return hearings.ask(up, question)
+                .thenCompose(answer -> conclude(term, id, answer)
+                        .thenApply(_ ->
+                                Stream.concat(answer.unheard().stream(), down).toList()));
     }
 
     private Map<String, Testimony> byVoter(ClusterState state) {
@@ -132,9 +147,18 @@ public final class TestimonyCollector {
                     .ifPresent(index -> log.stop(term, index, loss));
         }
         // A deposed leader's state may lack an index or an epoch, so only the log may find that an entry does not bind.
-        Testimony news = answer.testimony().minus(log.testimony());
+        Testimony news = answer.testimony().minus(known());
         unjudged = unjudged.minus(answer.verdicts().held()).plus(news);
-        CompletableFuture<?> storing = news.isEmpty() ? CompletableFuture.completedFuture(null) : log.store(term, news);
-        return storing.thenRunAsync(() -> stored = Optional.of(new Hearings.Stored(id, answer.unheard())), scheduler);
+        return store(term, news)
+                .thenRunAsync(() -> stored = Optional.of(new Hearings.Stored(id, answer.unheard())), scheduler);
+    }
+
+    private CompletableFuture<?> store(long term, Testimony news) {
+        Testimony due = unlogged.plus(news);
+        if (due.isEmpty() || !WireLevel.allows(WIRE_LEVEL)) {
+            unlogged = due.bindingIn(log.appliedState());
+            return CompletableFuture.completedFuture(null);
+        }
+        return log.store(term, due).thenRunAsync(() -> unlogged = Testimony.NONE, scheduler);
     }
 }

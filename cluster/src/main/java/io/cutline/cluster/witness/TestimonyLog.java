@@ -16,6 +16,9 @@ public interface TestimonyLog {
     /** All testimony that it has applied. Some may no longer bind. */
     Testimony testimony();
 
+    /** As of the state that it has applied, or a later one. */
+    WitnessRoll witnessRoll();
+
     /** Adds to the testimony, only within {@code term}. On failure the outcome is unknown. */
     CompletableFuture<?> store(long term, Testimony more);
 

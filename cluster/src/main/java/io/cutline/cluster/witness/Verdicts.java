@@ -11,12 +11,12 @@ import java.util.stream.Stream;
  *
  * @param held the entries that they have
  */
-@Since(9)
+@Since(value = 9, early = true)
 public record Verdicts(Testimony held, List<Loss> losses) {
     public static final Verdicts NONE = new Verdicts(Testimony.NONE, List.of());
 
     /** A replica that a quorum of these voters confirms as leader lacks an entry of that epoch. */
-    @Since(9)
+    @Since(value = 9, early = true)
     public record Loss(UUID group, int epoch, List<String> voters) {
         /**
          * An old disk may name voters that the group has outgrown, and its node's state may be as old. Their quorum says nothing of the

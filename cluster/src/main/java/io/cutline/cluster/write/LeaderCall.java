@@ -10,7 +10,6 @@ import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.AwakeClock;
 import io.cutline.core.rpc.Scheduler;
-import io.cutline.core.wire.WireLevel;
 import io.cutline.metadata.GroupInfo;
 import io.cutline.metadata.IndexInfo;
 import io.cutline.metadata.LeaderTime;
@@ -195,7 +194,7 @@ public final class LeaderCall {
                         : operation,
                 Optional.of(leader.time().passedBy(endNanos)),
                 Optional.of(leader.time().likelyAt(awake.at(staleNanos))),
-                WireLevel.allows(9) ? Optional.of(new Ticket(leader.count(), roundTripNanos)) : Optional.empty());
+                Optional.of(new Ticket(leader.count(), roundTripNanos)));
         CompletableFuture<Reply> call = context.relays().call(leader.node(), GroupCalls.REQUEST, request, timeLeft());
         watch(leader, call);
         Runnable stopWaiting = context.leaders().whenSucceeded(group.id(), leader, () -> call.cancel(false));

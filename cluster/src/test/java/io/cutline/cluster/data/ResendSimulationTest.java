@@ -2,11 +2,13 @@ package io.cutline.cluster.data;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutline.cluster.write.Documents;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.wire.Codec;
 import io.cutline.metadata.IndexInfo;
 import io.cutline.metadata.LeaderTime;
+import io.cutline.shard.Lookup;
 import io.cutline.shard.Write;
 import io.cutline.shard.WriteResult;
 import io.cutline.simulation.Seeds;
@@ -22,6 +24,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The real path from a write's node to its leader's shard, over a model log, while leaders change and messages go astray. */
@@ -153,6 +156,42 @@ class ResendSimulationTest {
 
         assertThat(story.answers.get("doc")).isCompletedWithValueMatching(WriteResult.Applied.class::isInstance);
         assertThat(story.shards.get("n0").get(story.index.shardOf("doc")).ids()).containsOnlyOnce("doc");
+    }
+
+    /** No clock shows the stop. The write lies in a link or in the log, and a read finds it or keeps it out for good. */
+    @ParameterizedTest(name = "in the log: {0}, by a count: {1}")
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void norDoesItLetOneAppearAfterALaterRead(boolean isInTheLog, boolean counts) {
+        WriteStory story = new WriteStory(folder, 1, false, List.of(), CROWD);
+        story.write(story.documents, List.of("first"));
+        story.sim.run(Duration.ofSeconds(2));
+        CompletableFuture<Void> disk = new CompletableFuture<>();
+        if (isInTheLog) {
+            story.disk = disk;
+        } else {
+            story.sim.network().slowDown("client", Duration.ofSeconds(26));
+        }
+        SimNode leader = story.sim.node("n0").orElseThrow();
+        leader.clock().runAt(0);
+        story.write(story.documents, List.of("doc"));
+        story.sim.run(Duration.ofSeconds(25));
+        assertThat(story.answers.get("doc")).isCompletedWithValueMatching(WriteResult.Failed.class::isInstance);
+
+        leader.clock().runAt(1);
+        Documents reader = story.crowd.getFirst();
+        CompletableFuture<Boolean> found = counts
+                ? reader.count(story.index).thenApply(count -> count == 2)
+                : reader.get(story.index, "doc", _ -> {}).thenApply(Lookup.Found.class::isInstance);
+        story.sim.run(Duration.ofMillis(500));
+        disk.complete(null);
+        story.sim.run(Duration.ofSeconds(30));
+
+        assertThat(found)
+                .isCompletedWithValue(story.shards
+                        .get("n0")
+                        .get(story.index.shardOf("doc"))
+                        .ids()
+                        .contains("doc"));
     }
 
     @ParameterizedTest

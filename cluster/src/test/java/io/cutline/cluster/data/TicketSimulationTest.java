@@ -74,6 +74,21 @@ class TicketSimulationTest {
         }
     }
 
+    @Test
+    void norDoesOneBeforeTheUpgradeIsFinished() {
+        WireLevel.startProcessAt(8);
+        try {
+            Seeds.run(
+                    10,
+                    50,
+                    seed -> assertThat(new Clients(seed, RELAYS, 3, Bug.NONE).throughFaults())
+                            .as("seed %d", seed)
+                            .isEmpty());
+        } finally {
+            WireLevel.startProcessAt(WireLevel.NEWEST);
+        }
+    }
+
     @ParameterizedTest
     @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "NONE")
     void aPlantedBugIsCaught(Bug bug) {
@@ -259,8 +274,9 @@ class TicketSimulationTest {
 
         private void settle(Documents node) {
             long sentNanos = sim.nowNanos();
-            CompletableFuture<?> done =
-                    bug == Bug.NOTHING_IS_SETTLED ? node.count(story.index) : node.settleFailedWrites(story.index);
+            CompletableFuture<?> done = bug == Bug.NOTHING_IS_SETTLED
+                    ? CompletableFuture.completedFuture(null)
+                    : node.settleFailedWrites(story.index);
             done.thenRun(() ->
                     settled.add(new Settled(sentNanos, story.log.committed().size())));
         }

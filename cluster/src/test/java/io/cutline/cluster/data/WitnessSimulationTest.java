@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutline.cluster.data.WitnessWorld.Answer;
 import io.cutline.cluster.data.WitnessWorld.Bug;
+import io.cutline.core.wire.WireLevel;
 import io.cutline.simulation.Seeds;
 import java.time.Duration;
 import java.util.List;
@@ -42,6 +43,17 @@ class WitnessSimulationTest {
     @EnumSource
     void aLossIsNoticedAndNothingElseIsTakenForOne(Story story) {
         story.run(Bug.NONE, 50, 500);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"SUDDEN", "LATE", "CHAOS"})
+    void soItIsBeforeTheUpgradeIsFinished(Story story) {
+        WireLevel.startProcessAt(8);
+        try {
+            story.run(Bug.NONE, 20, 100);
+        } finally {
+            WireLevel.startProcessAt(WireLevel.NEWEST);
+        }
     }
 
     @ParameterizedTest

@@ -1,5 +1,6 @@
 package io.cutline.cluster.data;
 
+import io.cutline.cluster.witness.Findings;
 import io.cutline.cluster.witness.Hearings;
 import io.cutline.cluster.witness.PeerWitnesses;
 import io.cutline.cluster.witness.Testimony;
@@ -7,6 +8,7 @@ import io.cutline.cluster.witness.TestimonyCollector;
 import io.cutline.cluster.witness.TestimonyLog;
 import io.cutline.cluster.witness.Verdicts;
 import io.cutline.cluster.witness.Witness;
+import io.cutline.cluster.witness.WitnessRoll;
 import io.cutline.cluster.witness.WitnessedEntry;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Mapping;
@@ -252,9 +254,16 @@ final class WitnessWorld {
             this.node = node;
             peers = new PeerWitnesses(node, node, this);
             TestimonyCollector collector = new TestimonyCollector(
-                    new Hearings(node, node, witness, this::judge, new Tree(3)), this, node, random);
-            Supplier<CompletableFuture<Testimony>> witnesses = bug == Bug.NO_HEARING_BEFORE_CLEARANCE
-                    ? () -> CompletableFuture.completedFuture(testimony())
+                    new Hearings(node, node, witness, () -> Testimony.NONE, this::judge, new Tree(3)),
+                    this,
+                    node,
+                    random);
+            PeerWitnesses.serve(node, (group, entry) -> {
+                witness.saw(group, entry);
+                return CompletableFuture.completedFuture(null);
+            });
+            Supplier<CompletableFuture<Findings>> witnesses = bug == Bug.NO_HEARING_BEFORE_CLEARANCE
+                    ? () -> CompletableFuture.completedFuture(new Findings(testimony(), List.of(), witnessRoll()))
                     : collector::hearAll;
             LedgerChecks ledger = new LedgerChecks(node, this, () -> Optional.of(metadataLeader()), node::nanoTime)
                     .serving(witnesses, () -> commit(ledMetadataTerm, () -> {}), _ -> Map.of());
@@ -331,6 +340,11 @@ final class WitnessWorld {
         @Override
         public ClusterState appliedState() {
             return appliedState;
+        }
+
+        @Override
+        public WitnessRoll witnessRoll() {
+            return WitnessRoll.EMPTY;
         }
 
         @Override

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cutline.cluster.NodeConfig;
 import io.cutline.core.access.Rights;
 import io.cutline.core.data.Mapping;
+import io.cutline.core.wire.WireLevel;
 import io.cutline.metadata.ClientPresence;
 import io.cutline.metadata.ClusterState;
 import io.cutline.metadata.CutChange;
@@ -229,6 +230,17 @@ class LateChangesTest {
         assertThat(passed.isCompletedExceptionally()).isEqualTo(hangsUp);
     }
 
+    @Test
+    void soItIsBeforeTheUpgradeIsFinished() {
+        WireLevel.startProcessAt(8);
+        try {
+            sim.run(Duration.ofSeconds(5));
+            aChangeThatAnotherHasPassedIsAppliedOnlyIfItsClientIsStillThere(true);
+        } finally {
+            WireLevel.startProcessAt(WireLevel.NEWEST);
+        }
+    }
+
     /** Has n2 drain n1. The change is held up for so long, once n2 has looked for its client. */
     private CompletableFuture<Long> submitInto(Duration delay, BooleanSupplier isPresent) {
         AtomicBoolean isFirstLook = new AtomicBoolean(true);
@@ -346,14 +358,21 @@ class LateChangesTest {
         assertThat(heldWhenSpread).isCompletedWithValue(false);
     }
 
-    @Test
-    void aNodeThatStartsLaterLearnsTheAgeOfANamedCut() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNodeThatStartsLaterLearnsTheAgeOfANamedCutButNotFromAnEarlierBuild(boolean isEarlier) {
         var covered = new NamedCut.Covered(create(new UUID(0, 2)), List.of());
         var cut = new NamedCut("then", new UUID(0, 9), NamedCut.Status.MAKING, 0, 0, 0, List.of(covered));
         submit("n1", new Command.ChangeCuts(new CutChange.Begin(cut)));
         sim.run(Duration.ofSeconds(35));
         SimNode voter = sim.node("n0").orElseThrow();
         NameInheritance.start(voter, voter, clients.get("n0"));
+        if (isEarlier) {
+            voter.serve(
+                    NameInheritance.ASK_AGES,
+                    (_, _) ->
+                            CompletableFuture.completedFuture(new NameInheritance.Ages(Map.of(cut.pin(), 1L), false)));
+        }
 
         SimNode node = sim.start("n3");
         var late = new MetadataClient(
@@ -362,11 +381,15 @@ class LateChangesTest {
         late.start(_ -> true, () -> true, _ -> {});
         sim.run(Duration.ofSeconds(3));
 
-        assertThat(late.listedFor(cut).orElseThrow()).isBetween(Duration.ofSeconds(40), Duration.ofSeconds(45));
+        if (isEarlier) {
+            assertThat(late.listedFor(cut)).isEmpty();
+        } else {
+            assertThat(late.listedFor(cut).orElseThrow()).isBetween(Duration.ofSeconds(40), Duration.ofSeconds(45));
+        }
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"same boot", "another boot", "damaged"})
+    @ValueSource(strings = {"same boot", "another boot", "damaged", "earlier build"})
     void aRestartedNodeKeepsTheAgeOfANamedCutOnlyByTheClockOfItsBoot(String how, @TempDir Path folder)
             throws IOException {
         Path file = folder.resolve("sightings");
@@ -376,7 +399,10 @@ class LateChangesTest {
         submit("n1", new Command.ChangeCuts(new CutChange.Begin(cut)));
         sim.run(Duration.ofSeconds(35));
         if (how.equals("damaged")) {
-            Files.writeString(file, "1 x y");
+            Files.writeString(file, "boot-1 x y");
+        } else if (how.equals("earlier build")) {
+            Files.writeString(
+                    file, "1 " + cut.pin() + " " + sim.node("n2").orElseThrow().nanoTime());
         }
 
         // A simulated start would draw another clock.

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -54,5 +55,25 @@ class KeptTestimonyTest {
     void aDamagedFileAccusesNobody() throws IOException {
         Files.writeString(folder.resolve("witnessed"), "rot");
         assertThat(afterRestart()).isEqualTo(Testimony.NONE);
+    }
+
+    @Test
+    void anOnlyVotersEntryOutlastsAKillAsSoonAsItIsConfirmed() {
+        KeptTestimony kept = start(witness);
+        sim.run(Duration.ofMillis(1));
+        CompletableFuture<?> confirmed = kept.keep(GROUP, ENTRY);
+        sim.runUntil(confirmed::isDone, Duration.ofMillis(1));
+
+        assertThat(confirmed).isCompleted();
+        assertThat(afterRestart().about(GROUP)).containsExactly(ENTRY);
+    }
+
+    @Test
+    void aDiskThatFailsConfirmsNothing() throws IOException {
+        Files.createDirectories(folder.resolve("witnessed-lately/in the way"));
+        CompletableFuture<?> confirmed = start(witness).keep(GROUP, ENTRY);
+        sim.run(Duration.ofMillis(1));
+
+        assertThat(confirmed).isCompletedExceptionally();
     }
 }

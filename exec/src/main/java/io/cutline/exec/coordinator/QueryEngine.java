@@ -35,18 +35,35 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /** A node's join engine: the coordinator of its own queries, and a worker for every node's. */
 public final class QueryEngine implements Engine, AutoCloseable {
-    /** This node's place in the cluster. */
+    /**
+     * This node's place in the cluster.
+     *
+     * @param makeDiskRoom gives up files that the node can spare, until so many bytes are free
+     */
     public record Host(
             PeerHealth health,
             Scheduler scheduler,
             MetadataView catalog,
             LocalShards shards,
             ShardStore store,
-            Path spillFolder) {
+            Path spillFolder,
+            LongConsumer makeDiskRoom) {
+        /** For a node that has no files to spare. */
+        public Host(
+                PeerHealth health,
+                Scheduler scheduler,
+                MetadataView catalog,
+                LocalShards shards,
+                ShardStore store,
+                Path spillFolder) {
+            this(health, scheduler, catalog, shards, store, spillFolder, _ -> {});
+        }
+
         public Transport transport() {
             return health.transport();
         }
@@ -72,7 +89,7 @@ public final class QueryEngine implements Engine, AutoCloseable {
         this.pool = pool;
         Memory memory = Memory.of(pool.child(MemoryUse.QUERIES));
         Supplier<Memory> accounts = () -> memory.forQuery(settings.spill().aboveBytes(), settings.queryMemoryBytes());
-        SpillFolder spillFolder = new SpillFolder(host.spillFolder());
+        SpillFolder spillFolder = new SpillFolder(host.spillFolder(), host.makeDiskRoom());
 
         Worker worker = new Worker(host.shards(), host.store(), host.scheduler(), accounts, cpu, settings.pageBytes());
         worker.serve(host.transport());

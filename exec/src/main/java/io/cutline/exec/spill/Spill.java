@@ -1,5 +1,6 @@
 package io.cutline.exec.spill;
 
+import com.google.common.math.LongMath;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import java.io.IOException;
@@ -65,7 +66,7 @@ public final class Spill implements AutoCloseable {
             throw ErrorCode.DISK_FULL.error(
                     "the query needs more disk than cutline.query_spill allows (", limits.diskBytes(), " bytes)");
         }
-        if (folder.freeBytes() - bytes < limits.freeDiskBytes()) {
+        if (!folder.hasFree(LongMath.saturatedAdd(limits.freeDiskBytes(), bytes))) {
             throw ErrorCode.DISK_FULL.error(
                     "the disk is too full to spill to: cutline.spill_leaves_free is ",
                     limits.freeDiskBytes(),

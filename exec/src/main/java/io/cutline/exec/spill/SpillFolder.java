@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import org.apache.lucene.util.IOUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,10 +17,20 @@ public final class SpillFolder {
     private static final Logger LOG = LoggerFactory.getLogger(SpillFolder.class);
 
     private final Path path;
+    private final LongConsumer makeRoom;
     private final AtomicLong bytes = new AtomicLong();
 
-    /** Deletes whatever an earlier process left at this path. */
     public SpillFolder(Path path) {
+        this(path, _ -> {});
+    }
+
+    /**
+     * Deletes whatever an earlier process left at this path.
+     *
+     * @param makeRoom gives up other files that the node can spare, until so many bytes are free
+     */
+    public SpillFolder(Path path, LongConsumer makeRoom) {
+        this.makeRoom = makeRoom;
         this.path = path;
         try {
             IOUtils.rm(path);
@@ -55,7 +66,12 @@ public final class SpillFolder {
         return newFileIn(path);
     }
 
-    long freeBytes() {
-        return path.toFile().getUsableSpace();
+    /** Whether the disk has so much free, or can be made to. */
+    boolean hasFree(long wantedBytes) {
+        if (path.toFile().getUsableSpace() >= wantedBytes) {
+            return true;
+        }
+        makeRoom.accept(wantedBytes);
+        return path.toFile().getUsableSpace() >= wantedBytes;
     }
 }

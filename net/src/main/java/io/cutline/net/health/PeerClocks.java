@@ -72,7 +72,10 @@ final class PeerClocks {
         if (hasGained) {
             long gain = least - witness.leadNanos;
             // The peer that has vouched last may have stood still too.
-lost.add(Math.min(vouchedNanos, vouchedTwiceNanos()), nowNanos, most - witness.leadNanos + witness.errorNanos);
+            lost.add(
+                    Math.min(vouchedNanos, vouchedTwiceNanos()),
+                    nowNanos,
+                    most - witness.leadNanos + witness.errorNanos);
             steppedNanos = nowNanos;
             // Or each of them would tell of the same stop.
             byClock.values().forEach(other -> other.leadNanos += gain);

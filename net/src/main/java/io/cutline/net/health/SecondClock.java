@@ -32,14 +32,15 @@ public final class SecondClock implements OtherClocks {
     private static final long MOST_WIDENING_GAP_NANOS = Duration.ofMillis(100).toNanos();
 
     private static final int WIDEN_BY = 3;
-private static final int VOTERS_FOR_TWO_FAILURES = 5;
+    private static final int VOTERS_FOR_TWO_FAILURES = 5;
 
     /** A caller that comes while probes are out shares the next ones, but does not wait for a distant peer to answer these. */
     private static final long MOST_SHARING_NANOS = Duration.ofMillis(2).toNanos();
 
     private static final long WRITE_OFF_AFTER_NANOS = Duration.ofMillis(400).toNanos();
 
-    private record Waiter(long beganNanos, long sinceNanos, long untilNanos, int peers, CompletableFuture<Void> vouched) {}
+    private record Waiter(
+            long beganNanos, long sinceNanos, long untilNanos, int peers, CompletableFuture<Void> vouched) {}
 
     private final String self;
     private final PeerHealth health;
@@ -61,7 +62,7 @@ private static final int VOTERS_FOR_TWO_FAILURES = 5;
     private volatile boolean outOfReach;
     private Optional<String> quickest = Optional.empty();
     private Optional<String> runnerUp = Optional.empty();
-private int probedPeers;
+    private int probedPeers;
     private long chosenNanos;
     private long probedNanos = Long.MIN_VALUE;
     private boolean widening;
@@ -121,27 +122,35 @@ private int probedPeers;
         int othersNeed;
         synchronized (this) {
             boolean isFirst = !isVouched(reading.sentNanos(), 1);
-long twiceNanos = peers.vouchedTwiceNanos();
+            long twiceNanos = peers.vouchedTwiceNanos();
             peers.hear(reading, scheduler.nanoTime());
             outOfReach = false;
             if (reading.rpc().name().equals(Peer.PROBE.name())) {
                 // Of probes that went out together, each was sent a moment after the last.
                 if (isFirst && reading.sentNanos() > chosenNanos) {
                     runnerUp = runnerUp.equals(Optional.of(reading.node())) ? quickest : runnerUp;
- quickest = Optional.of(reading.node());
- chosenNanos = scheduler.nanoTime();
-} else if (twiceNanos < chosenNanos && peers.vouchedTwiceNanos() > twiceNanos && !quickest.equals(Optional.of(reading.node()))) {
- runnerUp = Optional.of(reading.node());
-}
+                    quickest = Optional.of(reading.node());
+                    chosenNanos = scheduler.nanoTime();
+                } else if (twiceNanos < chosenNanos
+                        && peers.vouchedTwiceNanos() > twiceNanos
+                        && !quickest.equals(Optional.of(reading.node()))) {
+                    runnerUp = Optional.of(reading.node());
+                }
             } else if (reading.rpc().lane() == Rpc.Lane.QUERY) {
                 tasks.add(reading.node(), reading.sentNanos());
             }
             if (!waiters.isEmpty()) {
                 served = take(waiter -> isVouched(waiter.beganNanos(), waiter.peers()));
             }
-            othersNeed = waiters.stream().filter(waiter -> waiter.beganNanos() > probedNanos).mapToInt(Waiter::peers).max().orElse(0);
- }
- if (othersNeed > 0) { probeAfter(scheduler.nanoTime(), othersNeed); }
+            othersNeed = waiters.stream()
+                    .filter(waiter -> waiter.beganNanos() > probedNanos)
+                    .mapToInt(Waiter::peers)
+                    .max()
+                    .orElse(0);
+        }
+        if (othersNeed > 0) {
+            probeAfter(scheduler.nanoTime(), othersNeed);
+        }
         served.forEach(waiter -> waiter.vouched().complete(null));
     }
 
@@ -152,8 +161,8 @@ long twiceNanos = peers.vouchedTwiceNanos();
     }
 
     private boolean isVouched(long nanos, int byPeers) {
- return peers.vouchedNanos() >= nanos && (byPeers == 1 || peers.vouchedTwiceNanos() >= nanos);
-}
+        return peers.vouchedNanos() >= nanos && (byPeers == 1 || peers.vouchedTwiceNanos() >= nanos);
+    }
 
     @Override
     public boolean areOutOfReach() {
@@ -167,10 +176,12 @@ long twiceNanos = peers.vouchedTwiceNanos();
         }
         long beganNanos = scheduler.nanoTime();
         int needed = state.get().metadata().members().size() >= VOTERS_FOR_TWO_FAILURES ? 2 : 1;
-if (!repliesCome) { probeAfter(beganNanos, needed); }
+        if (!repliesCome) {
+            probeAfter(beganNanos, needed);
+        }
         return patience -> {
             repliesCome = tasks.byAtLeast(needed) >= beganNanos;
-return isVouched(beganNanos, needed)
+            return isVouched(beganNanos, needed)
                     ? CompletableFuture.completedFuture(!byPeers.wasUnknownAt(beganNanos))
                     : await(beganNanos, patience, needed).thenApply(_ -> !byPeers.wasUnknownAt(beganNanos));
         };
@@ -204,22 +215,29 @@ return isVouched(beganNanos, needed)
             }
         }
         probeAfter(beganNanos, needed);
-return waiter.vouched();
+        return waiter.vouched();
     }
 
     private void probeAfter(long beganNanos, int needed) {
         List<String> chosen;
         synchronized (this) {
             long now = scheduler.nanoTime();
-            boolean areShared = probedNanos >= beganNanos || (!isVouched(probedNanos, probedPeers) && now - probedNanos < MOST_SHARING_NANOS);
+            boolean areShared = probedNanos >= beganNanos
+                    || (!isVouched(probedNanos, probedPeers) && now - probedNanos < MOST_SHARING_NANOS);
             if (areShared && probedPeers >= needed) {
                 return;
             }
             probedNanos = now;
             probedPeers = needed;
-            chosen = Stream.concat(quickest.stream(), runnerUp.stream()).distinct().limit(needed).toList();
+            chosen = Stream.concat(quickest.stream(), runnerUp.stream())
+                    .distinct()
+                    .limit(needed)
+                    .toList();
             if (chosen.size() < needed) {
-                chosen = Stream.concat(chosen.stream(), peers.nodes().stream()).distinct().limit(needed).toList();
+                chosen = Stream.concat(chosen.stream(), peers.nodes().stream())
+                        .distinct()
+                        .limit(needed)
+                        .toList();
             }
         }
         // Outside the lock, which the network's threads take.
@@ -230,14 +248,14 @@ return waiter.vouched();
         long now = scheduler.nanoTime();
         boolean alone = isAlone();
         List<Waiter> served;
-List<Waiter> ended;
+        List<Waiter> ended;
         List<String> asked = new ArrayList<>();
         synchronized (this) {
             if (!waiters.isEmpty() && now - waiters.getFirst().sinceNanos() >= WRITE_OFF_AFTER_NANOS) {
- peers.makeDoWithOne();
-}
-served = take(waiter -> isVouched(waiter.beganNanos(), now >= waiter.untilNanos() ? 1 : waiter.peers()));
-ended = take(waiter -> alone || now >= waiter.untilNanos());
+                peers.makeDoWithOne();
+            }
+            served = take(waiter -> isVouched(waiter.beganNanos(), now >= waiter.untilNanos() ? 1 : waiter.peers()));
+            ended = take(waiter -> alone || now >= waiter.untilNanos());
             outOfReach = outOfReach || !ended.isEmpty();
             long waitedNanos = waiters.isEmpty() ? 0 : now - waiters.getFirst().sinceNanos();
             if (waitedNanos >= WRITE_OFF_AFTER_NANOS) {
@@ -265,7 +283,7 @@ ended = take(waiter -> alone || now >= waiter.untilNanos());
             health.peer(node).probePatiently();
         }
         served.forEach(waiter -> waiter.vouched().complete(null));
-for (Waiter waiter : ended) {
+        for (Waiter waiter : ended) {
             if (alone) {
                 waiter.vouched().complete(null);
             } else {

@@ -1,14 +1,11 @@
 package io.cutline.net.health;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.UUID;
-import io.cutline.metadata.GroupInfo;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Transport;
 import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.GroupInfo;
 import io.cutline.metadata.NodeInfo;
 import io.cutline.metadata.OtherClocks;
 import io.cutline.net.transport.ClockReading;
@@ -20,10 +17,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Node a among peers. To a, a stop of its clock is a jump of all the others. */
 class SecondClockTest {
@@ -40,12 +40,13 @@ class SecondClockTest {
     private final Transport transport = new Stamping();
     private Duration wallStep = Duration.ZERO;
     private int probes;
-private List<String> voters = List.of();
+    private List<String> voters = List.of();
     private final SecondClock clock = new SecondClock(
             new PeerHealth(transport, a),
             a,
             () -> Instant.EPOCH.plusNanos(a.nanoTime()).plus(wallStep),
-            () -> new ClusterState(1, nodes, Map.of()).withVoters(new GroupInfo(new UUID(0, 0), 0, 0, this.voters, this.voters)));
+            () -> new ClusterState(1, nodes, Map.of())
+                    .withVoters(new GroupInfo(new UUID(0, 0), 0, 0, this.voters, this.voters)));
 
     private final class Stamping implements Transport {
         @Override

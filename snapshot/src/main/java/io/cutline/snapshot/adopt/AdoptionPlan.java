@@ -38,10 +38,7 @@ public record AdoptionPlan(IndexSettings settings, Mapping mapping, Adoption ado
      */
     public static AdoptionPlan of(List<Copy> copies, List<String> silent, OptionalInt shards, boolean wantsItsEnd) {
         List<String> doubts = new ArrayList<>();
-        if (!silent.isEmpty()) {
-            // Stale replicas name stale voters, so the later writes may be on any node.
-            doubts.add("the nodes " + abridge(silent) + " did not answer, and may have later writes");
-        }
+        List<Copy> unproved = new ArrayList<>();
         List<Copy> chosen = new ArrayList<>();
         List<Adoption.Part> parts = new ArrayList<>();
         copies.stream()
@@ -49,11 +46,18 @@ public record AdoptionPlan(IndexSettings settings, Mapping mapping, Adoption ado
                 .forEach((first, ofGroup) -> {
                     Copy best = Collections.max(ofGroup, BY_WORTH);
                     chosen.add(best);
+                    if (!mostServedToTheEnd(best, ofGroup)) {
+                        unproved.add(best);
+                    }
                     parts.add(new Adoption.Part(first, best.replica().seqNos(), equalsOf(best, ofGroup)));
                     doubtsAbout(best, ofGroup)
                             .forEach(doubt ->
                                     doubts.add(describe(first, best.replica().endShard()) + ": " + doubt));
                 });
+        if (!silent.isEmpty() && !unproved.isEmpty()) {
+            // Stale replicas name stale voters, so the later writes may be on any node.
+            doubts.addFirst("the nodes " + abridge(silent) + " did not answer, and may have later writes");
+        }
         List<IndexInfo> definitions = Stream.concat(chosen.stream(), copies.stream())
                 .flatMap(copy -> copy.replica().definition().stream())
                 .toList();
@@ -98,6 +102,17 @@ public record AdoptionPlan(IndexSettings settings, Mapping mapping, Adoption ado
                 .toList();
     }
 
+    /** If so, these were the group's last voters, and the best of them has every write. No other node need be heard. */
+    private static boolean mostServedToTheEnd(Copy best, List<Copy> ofGroup) {
+        Set<String> served = nodesOf(ofGroup.stream()
+                .filter(copy -> copy.replica().isSound() && copy.replica().servedToTheEnd())
+                .filter(copy -> copy.replica().group().equals(best.replica().group())));
+        return !best.replica().voters().isEmpty()
+                && best.replica().voters().stream()
+                        .allMatch(voters ->
+                                2 * voters.stream().filter(served::contains).count() > voters.size());
+    }
+
     private static List<String> doubtsAbout(Copy best, List<Copy> ofGroup) {
         List<String> doubts = new ArrayList<>();
         best.replica().flaws().forEach(flaw -> doubts.add("in " + best.source() + ", " + flaw));
@@ -126,7 +141,7 @@ public record AdoptionPlan(IndexSettings settings, Mapping mapping, Adoption ado
             if (absent.size() > (unheard.isEmpty() ? voters.size() - 1 : voters.size() / 2)) {
                 doubts.add(
                         "the voters " + absent
-                                + " have no sound replica or were away for the deletion, so the group may have had later writes");
+                                + " have no sound replica or were not serving at the deletion, so the group may have had later writes");
             }
         }
         ofGroup.stream()

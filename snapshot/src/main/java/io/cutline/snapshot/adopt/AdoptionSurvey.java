@@ -27,9 +27,9 @@ public record AdoptionSurvey(List<Copy> copies, List<String> silent, List<String
             return source.folder().startsWith("forgotten");
         }
 
-        /** Its node set it aside only after the deletion had ended, so its group may never have seen it in this state. */
+        /** It was not serving when its index was deleted, so it may be on an old disk, or have been given up. */
         boolean missedTheDeletion() {
-            return source.folder().startsWith("deleted/" + AdoptionCalls.Kept.UNKNOWN + "-");
+            return !isForgotten() && !replica.servedToTheEnd();
         }
     }
 

@@ -1,0 +1,24 @@
+# With every clock stopped, a failed write appeared after a later `GET` (412)
+
+**How it showed.** A leader and its quorum are suspended, with all their clocks, while the sender's runs on. The write gets 503. The leader wakes, answers a `GET` with 404, and then logs or commits the write, which by its clocks has not expired.
+Only [clocks](193-failed-write-after-a-read.md) kept that order. `ResendSimulationTest.norDoesItLetOneAppearAfterALaterRead` failed in all four of its cases.
+
+**The fix.** A read takes its turn in the line of [tickets](../tickets.md). A write of its document that comes later with an older ticket is sent back, so its sender must look again. One that came earlier is waited for (`KeysInTheLog`).
+`_count` and `_tombstones` do the same for all documents.
+
+**The cost.** A `GET` of a document that is being written takes as long as that write. A write after a read through another node takes a round trip more.
+
+## Why cuts, and so other documents, still go by clocks
+
+The order of a failed write A against a write B of another document shows only in a cut that has B and lacks A. To rule that out with no clock, a system must break promise 4 or promise 8.
+
+Let a node S be up and reachable, with messages that take *d* to arrive. By promise 8 it takes writes. Take two runs.
+
+1. S sends A at time 0 and waits. A arrives at *d*, and must be applied, now or after some further exchange. Call the last message of S that it needs *m*, and count time from when that was sent.
+2. The same, but just after *m* was sent all the other nodes are suspended, with their clocks, until S has answered with an error. A client then writes B through another node.
+
+For all the others, run 2 is run 1 with an unrelated B. So in run 1 no cut may hold any write that was sent after *m* until *m* has arrived. They cannot know whether such an *m* is under way unless S has told them before, and then they wait from that moment.
+So every write of S leaves the cuts at least *d* behind. With *d* of 2 s and steady writes, that breaks promise 4 in a healthy cluster. S could also never answer with an error, but then it holds its clients for as long as it is cut off.
+
+**What could be had** is that order for near senders alone. Each cut would void every ticket, so most calls would be sent back, which [costs](../tickets.md#the-cost) about a third more CPU. Each cut would wait for the writes in the log, and all writes for the slowest near sender.
+A sender that is late once would still fall back on clocks. That was reasoned through and not built. It would narrow a fault that takes the suspension of a whole quorum, wall clocks included, for 20 s, and would slow every cluster that never has it.
