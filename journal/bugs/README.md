@@ -69,6 +69,7 @@ What is known to be lost stops the index, and its numbers and names are not used
 - [`accept-metadata-loss` can bring back a deleted user](metadata-loss-brings-back-user.md)
 - N5: [`salvage` exited with 0 after passing over damage](n5-salvage-exits-with-0.md)
 - [Witnesses forgot what old disks then lost (367, 368)](367-witnesses-forget.md)
+- 410: [An only replica that had gone back answered while its witness was silent](410-the-only-witness-is-silent.md)
 
 ## A node that is cut off stops before anyone acts without it
 
@@ -120,6 +121,8 @@ Any clock may jump or stop, the monotonic one too.
 - 261: [A leader's time could run backwards](261-leader-time-ran-backwards.md)
 - 276: [An answer was older than `max_staleness` allowed](276-age-over-max-staleness.md)
 - 371: [A node whose clocks stood still understated a cut's age](371-standing-clock.md)
+- 412: [With every clock stopped, a failed write appeared after a later `GET`](412-failed-write-after-a-read-with-no-clock.md)
+- 440: [Two guests of one host vouched for each other's clocks](440-neighbours-stop-together.md)
 - [Two clock faults that cancel can tear a cut (K16)](k16-clock-faults-that-cancel.md)
 
 ## A read has one cut, and a name means what it meant then
@@ -212,6 +215,7 @@ Nothing is dropped or guessed, and what the manual supports works.
 - 244: [After a new field, postgres.js failed `SELECT *` for good](244-postgres-js-fails-for-good.md)
 - 308 to 310: [Commands that succeeded without doing what was asked](308-commands-that-did-not-do-it.md)
 - 366: [A REVOKE on a pattern left its views, aliases and nested tables readable](366-revoked-pattern-reads-a-view.md)
+- 373: [A secured SQL port took no login](373-secured-port-takes-no-login.md)
 - [asyncpg could not connect](encoding-in-quotes.md)
 - [A new field failed the queries that were under way](field-fails-queries-under-way.md)
 - [After a new field, a JDBC connection failed `SELECT *` for good](jdbc-statement-fails-for-good.md)
