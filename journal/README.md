@@ -118,6 +118,7 @@ Every entry is listed below by subject, with the earlier or more basic ones firs
 - [Ratis over our transport](ratis.md)
 - [Placing, moving and rebuilding copies](placement.md). *Partly reversed: the ring gave way to [replica-sets](replica-sets.md).*
 - [Sets of three nodes, and how many groups](replica-sets.md)
+- [Keeping the sets through growth and a zone's loss](lasting-sets.md)
 - [More replicas, as learners](learners.md)
 - [Splitting a group](splitting-groups.md). *Built, and left out.*
 - [Forming a cluster](forming-a-cluster.md)

@@ -1,6 +1,8 @@
 package io.cutline.cluster.meta;
 
+import io.cutline.cluster.placement.Destinations;
 import io.cutline.cluster.placement.Disks;
+import io.cutline.cluster.placement.Outages;
 import io.cutline.cluster.placement.PlacementPlanner;
 import io.cutline.cluster.placement.Rooms;
 import io.cutline.cluster.placement.StalledIndices;
@@ -10,6 +12,7 @@ import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.OrderedSteps;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Scheduler;
+import io.cutline.core.settings.NodeSetting;
 import io.cutline.metadata.ClusterState;
 import io.cutline.metadata.GroupChange;
 import io.cutline.metadata.Holder;
@@ -70,6 +73,8 @@ final class MetadataLeader {
     private final Grants grants;
     private final OtherClocks otherClocks;
     private final StalledIndices stalledIndices;
+    private final Outages.Watch outages;
+    private final Destinations destinations = new Destinations();
     private final MassSilence unrest = new MassSilence();
     private final StateHistory stateHistory = new StateHistory();
     private final List<Held> polls = new ArrayList<>();
@@ -107,6 +112,7 @@ final class MetadataLeader {
         line = new TicketLine(scheduler, _ -> true);
         logging = new OrderedSteps(scheduler);
         this.rebuildAfter = rebuildAfter;
+        outages = new Outages.Watch(rebuildAfter);
         this.absences = absences;
         this.random = random;
         lastTickNanos = scheduler.nanoTime();
@@ -396,6 +402,8 @@ final class MetadataLeader {
                 state.version(),
                 new PlacementPlanner.Conditions(
                         heartbeats.goneFor(rebuildAfter, absences, state, now),
+                        outages.look(
+                                state, heartbeats.goneFor(NodeSetting.ZONE_WAIT.time(), absences, state, now), now),
                         doubtful,
                         starved,
                         Rooms.thatMatter(heartbeats.rooms(state)),
@@ -427,7 +435,7 @@ final class MetadataLeader {
     private List<GroupChange> plan(ClusterState state, PlacementPlanner.Conditions conditions) {
         Map<String, NodeInfo> nodes = new TreeMap<>(state.nodes());
         nodes.replaceAll((name, node) -> conditions.gone().contains(name) && !node.draining() ? node.asDown() : node);
-        List<GroupChange> changes = PlacementPlanner.plan(state.withNodes(nodes), conditions, random);
+        List<GroupChange> changes = PlacementPlanner.plan(state.withNodes(nodes), conditions, destinations, random);
         return state.awaitsSecondVoter()
                 ? changes.stream()
                         .filter(change -> change.from().equals(state.metadata()))

@@ -15,11 +15,18 @@ final class Arrivals {
     private final Set<UUID> stalledGroups;
     private final NodeCounts advancing;
     private final NodeCounts stalled;
+    private final int most;
 
-    Arrivals(List<GroupInfo> groups, Set<UUID> stalledGroups) {
+    Arrivals(List<GroupInfo> groups, Set<UUID> stalledGroups, int most) {
+        this.most = most;
         this.stalledGroups = stalledGroups;
         advancing = count(groups.stream().filter(group -> !stalledGroups.contains(group.id())));
         stalled = count(groups.stream().filter(group -> stalledGroups.contains(group.id())));
+    }
+
+    /** For moves on paper. */
+    static Arrivals unlimited() {
+        return new Arrivals(List.of(), Set.of(), Integer.MAX_VALUE);
     }
 
     private static NodeCounts count(Stream<GroupInfo> groups) {
@@ -37,6 +44,6 @@ final class Arrivals {
 
     boolean haveRoomFor(GroupInfo group, String node) {
         int ahead = advancing.get(node) + (stalledGroups.contains(group.id()) ? stalled.get(node) : 0);
-        return ahead < PlacementPlanner.MAX_ARRIVALS_PER_NODE;
+        return ahead < most;
     }
 }

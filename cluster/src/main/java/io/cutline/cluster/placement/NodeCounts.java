@@ -3,6 +3,7 @@ package io.cutline.cluster.placement;
 import io.cutline.metadata.GroupInfo;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
@@ -26,6 +27,14 @@ final class NodeCounts {
 
     int get(String node) {
         return counts.getOrDefault(node, 0);
+    }
+
+    int sum(List<String> nodes) {
+        int sum = 0;
+        for (String node : nodes) {
+            sum += get(node);
+        }
+        return sum;
     }
 
     void add(String node, int amount) {

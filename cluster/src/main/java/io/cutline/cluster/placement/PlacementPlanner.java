@@ -7,7 +7,7 @@ import io.cutline.metadata.GroupInfo;
 import io.cutline.metadata.IndexInfo;
 import io.cutline.metadata.Learners;
 import io.cutline.metadata.NodeInfo;
-import io.cutline.metadata.Timings;
+import io.cutline.metadata.NodeTraits;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -18,16 +18,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
-import java.util.function.Consumer;
-import java.util.function.ToIntFunction;
 import java.util.random.RandomGenerator;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Chooses the next few changes: repairs, or else moves that spread replicas over zones or even them out, or else changes of preferred leader. Unless fewer are
+ * Chooses the next few changes: repairs, or else steps towards the {@link TargetLayout}, or else changes of preferred leader. Unless fewer are
  * wanted, it never gives up a voter of an index without a node to replace it. If each move is made and the nodes stay as they are, plans become empty.
  */
 public final class PlacementPlanner {
@@ -48,6 +46,7 @@ public final class PlacementPlanner {
      */
     public record Conditions(
             Set<String> gone,
+            Outages outages,
             Set<UUID> doubtful,
             boolean unrest,
             Map<String, DiskRoom> rooms,
@@ -57,17 +56,21 @@ public final class PlacementPlanner {
     private final ClusterState state;
     private final Conditions conditions;
     private final Set<String> gone;
+    private final Destinations destinations;
     private final RandomGenerator random;
     private final Set<String> takers;
     private final Set<String> dataTakers;
     private final NodeCounts allReplicas;
     private final NodeCounts allLeaders;
+    private final Set<UUID> stalled;
     private final Arrivals arrivals;
     private final Rooms rooms;
     private final Map<Set<String>, Set<String>> completions = new HashMap<>();
     private final List<GroupChange> changes = new ArrayList<>();
 
-    private PlacementPlanner(ClusterState state, Conditions conditions, RandomGenerator random) {
+    private PlacementPlanner(
+            ClusterState state, Conditions conditions, Destinations destinations, RandomGenerator random) {
+        this.destinations = destinations;
         this.state = state;
         this.conditions = conditions;
         gone = conditions.gone();
@@ -76,9 +79,9 @@ public final class PlacementPlanner {
         dataTakers = Set.copyOf(InitialPlacement.dataTakers(state));
         allReplicas = NodeCounts.replicas(state.dataGroups());
         allLeaders = NodeCounts.leaders(state.dataGroups());
-        Set<UUID> stalled = new HashSet<>(conditions.stalled());
+        stalled = new HashSet<>(conditions.stalled());
         state.dataGroups().filter(conditions.disks()::failsToFill).forEach(group -> stalled.add(group.id()));
-        arrivals = new Arrivals(state.dataGroups().filter(this::canMove).toList(), stalled);
+        arrivals = new Arrivals(state.dataGroups().filter(this::canMove).toList(), stalled, MAX_ARRIVALS_PER_NODE);
         rooms = new Rooms(state, conditions.rooms());
         state.dataGroups()
                 .forEach(group -> group.target().stream()
@@ -88,9 +91,14 @@ public final class PlacementPlanner {
                                 .add(node)));
     }
 
-    /** At most one change for each group. */
-    public static List<GroupChange> plan(ClusterState state, Conditions conditions, RandomGenerator random) {
-        return new PlacementPlanner(state, conditions, random).plan();
+    /**
+     * At most one change for each group.
+     *
+     * @param destinations the same from plan to plan
+     */
+    public static List<GroupChange> plan(
+            ClusterState state, Conditions conditions, Destinations destinations, RandomGenerator random) {
+        return new PlacementPlanner(state, conditions, destinations, random).plan();
     }
 
     private List<GroupChange> plan() {
@@ -101,10 +109,13 @@ public final class PlacementPlanner {
         if (dataTakers.isEmpty()) {
             return List.copyOf(changes);
         }
-        for (Consumer<IndexInfo> step :
-                List.<Consumer<IndexInfo>>of(this::repair, this::evenCopies, this::evenLeaders)) {
+        for (Runnable step : List.<Runnable>of(
+                () -> state.indices().values().forEach(this::repair),
+                () -> state.indices().values().forEach(this::promoteAcrossZones),
+                this::approachLayout,
+                () -> state.indices().values().forEach(this::evenLeaders))) {
             int before = changes.size();
-            state.indices().values().forEach(step);
+            step.run();
             if (changes.size() > before || conditions.unrest()) {
                 break;
             }
@@ -123,12 +134,12 @@ public final class PlacementPlanner {
         int wanted = votersWanted(group, target);
         if (!group.moving() && takers.containsAll(target)) {
             target.reversed().stream()
-                    .filter(node -> hasEmptierZone(node, target))
+                    .filter(node -> hasBetterVoter(node, target))
                     .findFirst()
                     .ifPresent(target::remove);
         }
         for (int missing = wanted - target.size(); missing > 0; missing--) {
-            emptiestZoneOutside(target).ifPresent(target::add);
+            bestVoterOutside(target).ifPresent(target::add);
         }
         // Short of nodes, a member that should leave is better than none.
         group.members().stream().filter(node -> !target.contains(node)).toList().forEach(target::add);
@@ -162,30 +173,31 @@ public final class PlacementPlanner {
         return info != null && info.draining() && state.dataGroups().noneMatch(group -> group.isOn(node));
     }
 
-    private boolean hasEmptierZone(String voter, List<String> voters) {
+    /** Zones come first. A voter answers every node's polls when it leads, so it also gives way to a node of twice its cores. */
+    private boolean hasBetterVoter(String voter, List<String> voters) {
         List<String> others = without(voters, voter);
-        return emptiestZoneOutside(others)
-                .filter(node -> Zones.crowding(state, node, others) < Zones.crowding(state, voter, others))
+        return bestVoterOutside(others)
+                .filter(node -> Zones.relief(state, voter, node, others) > 0
+                        || traitsOf(node).cores()
+                                >= Math.max(1, 2 * traitsOf(voter).cores()))
                 .isPresent();
     }
 
-    private Optional<String> emptiestZoneOutside(List<String> nodes) {
+    private Optional<String> bestVoterOutside(List<String> nodes) {
         return takers.stream()
                 .filter(node -> !nodes.contains(node))
-                .min(Comparator.comparingInt(node -> Zones.crowding(state, node, nodes)));
+                .min(Comparator.<String>comparingInt(node -> Zones.crowding(state, node, nodes))
+                        .thenComparingInt(node -> -traitsOf(node).cores())
+                        .thenComparing(node -> traitsOf(node).holdsData()));
+    }
+
+    private NodeTraits traitsOf(String node) {
+        return state.nodes().get(node).traits();
     }
 
     private Takers takersOf(IndexInfo index) {
-        // Among small nodes an index may lie on fewer than all, if its fullest is no fuller for that.
-        int replicas = index.groups().size() * (index.settings().replicas() + 1);
-        int tolerated = Timings.of(state).areSparing() ? Math.ceilDiv(replicas, dataTakers.size()) : 0;
-        return new Takers(
-                state,
-                new Spread(NodeCounts.replicas(index.groups().stream()), allReplicas, tolerated),
-                arrivals,
-                rooms,
-                conditions.disks(),
-                completions);
+        Spread spread = Spread.ofReplicas(state, index, allReplicas, dataTakers.size());
+        return new Takers(state, spread, arrivals, rooms, conditions.disks(), completions);
     }
 
     private void repair(IndexInfo index) {
@@ -222,6 +234,7 @@ public final class PlacementPlanner {
         List<String> target = new ArrayList<>(group.target());
         Optional<String> leaving = target.stream()
                 .filter(node -> isLeaving(group, node) || givesWay(group, node, choice))
+                .filter(node -> !isHeld(group, node))
                 .min(Comparator.comparing(state::isUp));
         // A move under way is left to end, unless it would wait for ever on a node that is gone.
         if (group.moving() && leaving.filter(gone::contains).isEmpty()) {
@@ -231,11 +244,28 @@ public final class PlacementPlanner {
             shrink(group, choice);
         } else if (leaving.isPresent() || target.size() < wanted) {
             leaving.ifPresent(target::remove);
-            promotable(group, target).or(() -> choice.best(group, target)).ifPresent(taker -> {
-                target.add(taker);
-                retarget(group, target, choice);
-            });
+            boolean awaited = leaving.filter(this::isAwaited).isPresent();
+            promotable(group, target)
+                    .or(() -> choice.best(group, target)
+                            .filter(taker -> !awaited || Zones.crowding(state, taker, group.target()) == 0))
+                    .ifPresent(taker -> {
+                        target.add(taker);
+                        retarget(group, target, choice);
+                    });
         }
+    }
+
+    private boolean isAwaited(String node) {
+        return state.nodes().containsKey(node)
+                && conditions.outages().awaits(state.nodes().get(node));
+    }
+
+    /** Whether a voter stays on a node that is away with its zone, since no learner and no further zone can take its place. */
+    private boolean isHeld(GroupInfo group, String node) {
+        return isAwaited(node)
+                && promotable(group, List.of()).isEmpty()
+                && dataTakers.stream()
+                        .allMatch(taker -> group.isOn(taker) || Zones.crowding(state, taker, group.target()) > 0);
     }
 
     /**
@@ -267,14 +297,18 @@ public final class PlacementPlanner {
     private void repairLearners(GroupInfo group, int wanted, Takers choice) {
         Learners learners = group.learners();
         List<String> target = new ArrayList<>(learners.target().stream()
-                .filter(node -> learners.members().contains(node) ? !mustGo(group, node) : dataTakers.contains(node))
+                .filter(node -> learners.members().contains(node)
+                        ? !mustGo(group, node) || isAwaited(node)
+                        : dataTakers.contains(node))
                 .filter(node -> !givesWay(group, node, choice))
                 .sorted(Comparator.<String, Boolean>comparing(node -> !state.isUp(node))
                         .thenComparing(node -> !learners.members().contains(node))
                         .thenComparing(choice.replicas().lightestFirst()))
                 .limit(wanted)
                 .toList());
-        for (int missing = wanted - target.size(); missing > 0; missing--) {
+        // A learner that has taken the place of such a node is not made up for either.
+        boolean held = !conditions.outages().awayZones().isEmpty();
+        for (int missing = held ? 0 : wanted - target.size(); missing > 0; missing--) {
             choice.bestLearner(group, target).ifPresent(target::add);
         }
         if (!Set.copyOf(target).equals(Set.copyOf(learners.target()))) {
@@ -282,62 +316,94 @@ public final class PlacementPlanner {
         }
     }
 
-    private void evenCopies(IndexInfo index) {
-        Takers choice = takersOf(index);
-        for (GroupInfo group : straysFirst(index.groups())) {
-            if (isAtRest(group) && dataTakers.containsAll(group.readers())) {
+    /** Has a learner vote instead of a voter whose zone is more crowded. */
+    private void promoteAcrossZones(IndexInfo index) {
+        for (GroupInfo group : index.groups()) {
+            if (!group.learners().target().isEmpty() && isAtRest(group) && dataTakers.containsAll(group.readers())) {
                 // Among equals the last goes, since the first leads.
-                group.planned().reversed().stream()
-                        .sorted(choice.replicas().lightestFirst().reversed())
-                        .flatMap(from -> improvement(group, from, choice).stream())
+                group.target().reversed().stream()
+                        .flatMap(from -> promotable(group, without(group.target(), from))
+                                .filter(to -> Zones.relief(state, from, to, without(group.target(), from)) > 0)
+                                .map(to -> group.movingTo(replacing(group.target(), from, to)))
+                                .stream())
                         .findFirst()
-                        .ifPresent(moved -> change(group, moved, choice));
+                        .ifPresent(moved -> changes.add(new GroupChange(group, moved)));
             }
         }
     }
 
-    /** Groups that share their nodes with few others are the first to move, so that a set which a repair broke up forms again. */
-    private static List<GroupInfo> straysFirst(List<GroupInfo> groups) {
-        Map<Set<String>, Long> sharing = groups.stream()
-                .collect(Collectors.groupingBy(group -> Set.copyOf(group.planned()), Collectors.counting()));
-        NodeCounts held = NodeCounts.replicas(groups.stream());
-        Map<GroupInfo, Long> missed = new HashMap<>();
-        for (GroupInfo group : groups) {
-            int most = group.planned().stream().mapToInt(held::get).max().orElseThrow();
-            missed.put(group, most - sharing.get(Set.copyOf(group.planned())));
+    /** Takes groups one replica nearer to their destinations. Those that are nearest go first, so that few lie between sets at once. */
+    private void approachLayout() {
+        if (state.dataGroups().anyMatch(this::isBeingRepaired)) {
+            return;
         }
-        return groups.stream()
-                .sorted(Comparator.<GroupInfo, Long>comparing(missed::get).reversed())
-                .toList();
+        Map<UUID, GroupInfo> ends = destinations.in(withAwaitedNodesUp(), conditions);
+        for (IndexInfo index : state.indices().values()) {
+            List<GroupInfo> ready = index.groups().stream()
+                    .filter(group -> ends.containsKey(group.id())
+                            && isAtRest(group)
+                            && dataTakers.containsAll(group.readers())
+                            && dataTakers.containsAll(ends.get(group.id()).planned()))
+                    .sorted(Comparator.comparingInt(
+                            group -> outside(ends.get(group.id()).planned(), group.planned())
+                                    .size()))
+                    .toList();
+            if (!ready.isEmpty()) {
+                Takers choice = takersOf(index);
+                ready.forEach(group -> approach(group, ends.get(group.id()), choice));
+            }
+        }
     }
 
-    /** For voters, zones come before load. No move crowds a zone more, so moves still come to an end. */
-    private Optional<GroupInfo> improvement(GroupInfo group, String from, Takers choice) {
+    /** The counts say little until such moves have ended. */
+    private boolean isBeingRepaired(GroupInfo group) {
+        return group.moving()
+                && canMove(group)
+                && !stalled.contains(group.id())
+                && group.members().stream().anyMatch(node -> mustGo(group, node) && !isAwaited(node));
+    }
+
+    /** A restart or a zone's outage changes no layout. Only the groups that need those nodes wait. */
+    private ClusterState withAwaitedNodesUp() {
+        Map<String, NodeInfo> nodes = new TreeMap<>(state.nodes());
+        nodes.replaceAll((name, node) -> {
+            boolean counts = node.up() || isAwaited(name) || (!gone.contains(name) && allReplicas.get(name) > 0);
+            return new NodeInfo(name, "", "", "", node.zone(), counts, node.draining(), node.traits());
+        });
+        return state.withNodes(nodes);
+    }
+
+    private void approach(GroupInfo group, GroupInfo end, Takers choice) {
+        List<String> newcomers = outside(end.planned(), group.planned());
+        if (!newcomers.stream().allMatch(node -> choice.canTake(group, node))) {
+            destinations.giveUp();
+            return;
+        }
         Learners learners = group.learners();
-        if (learners.target().contains(from)) {
-            return choice.bestLearner(group, learners.target())
-                    .filter(choice::isWilling)
-                    .filter(to -> choice.replicas().improvesByMoving(from, to))
-                    .map(to -> group.withLearners(learners.movingTo(replacing(learners.target(), from, to))));
-        }
-        List<String> staying = without(group.target(), from);
-        ToIntFunction<String> relief = to -> Zones.crowding(state, from, staying) - Zones.crowding(state, to, staying);
-        return promotable(group, staying)
-                .filter(to -> relief.applyAsInt(to) > 0)
-                .or(() -> choice.best(group, staying)
-                        .filter(choice::isWilling)
-                        .filter(to -> relief.applyAsInt(to) > 0
-                                || (relief.applyAsInt(to) == 0
-                                        && choice.replicas().improvesByMoving(from, to))))
-                .map(to -> group.movingTo(replacing(group.target(), from, to)));
+        newcomers.stream()
+                .filter(to -> arrivals.haveRoomFor(group, to))
+                .sorted(choice.replicas().lightestFirst())
+                .flatMap(to -> end.target().contains(to)
+                        ? outside(group.target(), end.target()).reversed().stream()
+                                .filter(from -> Zones.relief(state, from, to, without(group.target(), from)) >= 0)
+                                .map(from -> group.movingTo(replacing(group.target(), from, to)))
+                        : outside(learners.target(), end.learners().target()).stream()
+                                .map(from ->
+                                        group.withLearners(learners.movingTo(replacing(learners.target(), from, to)))))
+                .findFirst()
+                .ifPresent(moved -> change(group, moved, choice));
     }
 
-    private static List<String> replacing(List<String> nodes, String from, String to) {
+    static List<String> replacing(List<String> nodes, String from, String to) {
         return nodes.stream().map(node -> node.equals(from) ? to : node).toList();
     }
 
-    private static List<String> without(List<String> nodes, String left) {
-        return nodes.stream().filter(node -> !node.equals(left)).toList();
+    static List<String> without(List<String> nodes, String left) {
+        return outside(nodes, List.of(left));
+    }
+
+    private static List<String> outside(List<String> nodes, List<String> others) {
+        return nodes.stream().filter(node -> !others.contains(node)).toList();
     }
 
     private void evenLeaders(IndexInfo index) {

@@ -9,7 +9,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /**
- * Neighbours on the {@link Ring} that share groups with each other only. There are usually as many as a group has replicas, and
+ * Nodes that share groups with each other only. There are usually as many as a group has replicas, and
  * then all hold the same shards, so a query may ask any one of them. A set with more nodes deals its groups round them.
  *
  * @param width how many replicas a group has

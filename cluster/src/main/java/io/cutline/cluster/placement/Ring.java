@@ -1,6 +1,7 @@
 package io.cutline.cluster.placement;
 
 import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.GroupInfo;
 import io.cutline.metadata.NodeHash;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -30,8 +31,16 @@ final class Ring {
                 .toList();
     }
 
-    /** Divides the nodes into sets of {@code width} neighbours. The last also takes those that are left over. */
+    /** Whether groups of so many replicas are kept on sets as nodes come and go. Lone replicas and learners move one by one. */
+    static boolean hasLastingSets(int width) {
+        return width > 1 && width <= GroupInfo.MAX_VOTERS;
+    }
+
+    /** Divides the nodes into sets. Unless those last, they are {@code width} neighbours, and the last takes those that are left over. */
     List<ReplicaSet> sets(int width) {
+        if (hasLastingSets(width)) {
+            return ReplicaSetFinder.find(state, seats, width);
+        }
         int count = seats.size() / width;
         return IntStream.range(0, count)
                 .mapToObj(set -> new ReplicaSet(

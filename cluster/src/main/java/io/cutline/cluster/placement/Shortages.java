@@ -9,7 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
-/** Tells an operator which indices need a new replica that no node has room for, by the planner's rules. */
+/** Tells an operator which indices need a new replica that no node has room for, and which zones are waited for, by the planner's rules. */
 public final class Shortages {
     private final ClusterState state;
     private final Set<String> takers;
@@ -25,7 +25,12 @@ public final class Shortages {
     }
 
     public Stream<String> describe() {
-        return state.indices().values().stream().flatMap(this::describe);
+        return Stream.concat(
+                Outages.zonesMostlyDown(state, Set.of()).stream()
+                        .map(zone -> ("zone [%s] is away, so its replicas wait for it for up to cutline.zone_wait. "
+                                        + "To rebuild them now, run for each of its nodes: cutline admin drain NODE")
+                                .formatted(zone)),
+                state.indices().values().stream().flatMap(this::describe));
     }
 
     private Stream<String> describe(IndexInfo index) {

@@ -58,6 +58,11 @@ final class Takers {
         sorted = false;
     }
 
+    /** Notes that replicas of other indices may have moved. */
+    void noteOtherMoves() {
+        sorted = false;
+    }
+
     /**
      * The node to join those {@code staying}: of the emptiest zone the lightest that has room, and of those one that makes no new set
      * of nodes share data. Empty also while that node is busy: settling for a heavier one would mean moving the replica twice.
@@ -80,7 +85,12 @@ final class Takers {
                 && state.nodes().get(node).traits().canRun(replicas.overall().get(node) + 1L);
     }
 
-    private boolean canTake(GroupInfo group, String node) {
+    /** Whether the node should be sent this group although nothing needs repair. */
+    boolean welcomes(GroupInfo group, String node) {
+        return isWilling(node) && canTake(group, node);
+    }
+
+    boolean canTake(GroupInfo group, String node) {
         return rooms.fits(group, node) && canBearAnother(state.nodes().get(node), replicas.overall());
     }
 

@@ -1,6 +1,8 @@
 package io.cutline.cluster.placement;
 
 import io.cutline.metadata.ClusterState;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 
 /** A group's replicas should be in different zones. Nodes that name none are all in the same one. */
@@ -17,5 +19,31 @@ final class Zones {
             }
         }
         return crowding;
+    }
+
+    /** How many pairs of these nodes share a zone. */
+    static int crowding(ClusterState state, List<String> nodes) {
+        return nodes.stream().mapToInt(node -> crowding(state, node, nodes)).sum() / 2;
+    }
+
+    /** How many fewer of those {@code staying} share a zone with {@code to} than with {@code from}. */
+    static int relief(ClusterState state, String from, String to, List<String> staying) {
+        return crowding(state, from, staying) - crowding(state, to, staying);
+    }
+
+    /** So many of these nodes, in as many zones as can be, and within that the preferred ones. */
+    static List<String> spreadOut(ClusterState state, List<String> nodes, int count, Comparator<String> preferred) {
+        if (nodes.size() == count) {
+            return nodes;
+        }
+        List<String> chosen = new ArrayList<>();
+        while (chosen.size() < count) {
+            chosen.add(nodes.stream()
+                    .filter(node -> !chosen.contains(node))
+                    .min(Comparator.<String>comparingInt(node -> crowding(state, node, chosen))
+                            .thenComparing(preferred))
+                    .orElseThrow());
+        }
+        return List.copyOf(chosen);
     }
 }

@@ -1,5 +1,5 @@
 /**
- * Where replicas and leaders belong, as pure functions of the cluster's state.
+ * Where replicas and leaders belong, as it follows from the cluster's state.
  *
  * <p>{@link io.cutline.cluster.placement.InitialPlacement} places a new index. {@link io.cutline.cluster.placement.PlacementPlanner} says what to change
  * next. It only sets targets: each group's own leader makes the move.

@@ -10,6 +10,7 @@ import io.cutline.metadata.IndexInfo;
 import io.cutline.metadata.IndexSettings;
 import io.cutline.metadata.NodeInfo;
 import io.cutline.metadata.NodeTraits;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,7 @@ import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -146,8 +148,10 @@ class PlacementPlannerTest {
         world.createIndex(20, 2);
         world.calmDown();
         world.addNode();
-        var unrest = new PlacementPlanner.Conditions(Set.of(), Set.of(), true, Map.of(), Set.of(), Disks.SOUND);
-        assertThat(PlacementPlanner.plan(world.state, unrest, world.random)).isEmpty();
+        var unrest = new PlacementPlanner.Conditions(
+                Set.of(), Outages.NONE, Set.of(), true, Map.of(), Set.of(), Disks.SOUND);
+        assertThat(PlacementPlanner.plan(world.state, unrest, world.destinations, world.random))
+                .isEmpty();
         assertThat(world.plan()).isNotEmpty();
     }
 
@@ -332,6 +336,7 @@ class PlacementPlannerTest {
                 if (node.zone().equals("z1")) {
                     world.put(node.asDown());
                     world.gone.add(node.name());
+                    world.longGone.add(node.name());
                 }
             }
             world.settle();
@@ -344,9 +349,256 @@ class PlacementPlannerTest {
         }
     }
 
+    /** 48 nodes in three zones, at rest, with the large index in 96 groups. */
+    private World harborline() {
+        World world = new World(new SplittableRandom(seed), 0);
+        world.growTo(48, 3);
+        world.createIndex(new IndexSettings(480, 2, 1, 96));
+        world.createIndex(new IndexSettings(64, 2, 1, 16));
+        world.createIndex(new IndexSettings(8, 2, 1, 8));
+        world.settle();
+        assertWholeSets(world, 16);
+        assertThat(world.copies).as("seed %d", seed).isZero();
+        return world;
+    }
+
+    private void assertWholeSets(World world, int sets) {
+        assertThat(world.sets()).as("sets, seed %d", seed).isEqualTo(sets);
+        assertThat(nodesOutsideSets(world.state.dataGroups().toList())).isZero();
+        world.assertRepairedAndEven();
+    }
+
+    @Test
+    void nothingMovesWhileAZoneIsAwayOrWhenItReturns() {
+        World world = harborline();
+        world.inZone("z1").forEach(world::lose);
+        world.settle();
+        assertThat(world.state.metadata().members()).hasSize(5).allMatch(world.state::isUp);
+        assertThat(new Shortages(world.state, Map.of()).describe())
+                .anyMatch(line -> line.contains("zone [z1] is away"));
+        world.calmDown();
+        assertThat(world.copies).as("seed %d", seed).isZero();
+        assertWholeSets(world, 16);
+    }
+
+    @Test
+    void theSetsFormAgainAfterAZoneWasRebuiltOnTheOthers() {
+        World world = harborline();
+        world.inZone("z1").forEach(world::lose);
+        world.longGone.addAll(world.gone);
+        world.settle();
+        assertThat(world.state.dataGroups())
+                .allMatch(group -> group.members().stream().allMatch(world.state::isUp));
+        world.calmDown();
+        assertWholeSets(world, 16);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"51, 17", "60, 20", "96, 32"})
+    void newNodesFormNewSetsAndAreTheOnlyOnesThatAreSentAnything(int nodes, int sets) {
+        World world = harborline();
+        world.growTo(nodes, 3);
+        world.settle();
+        assertWholeSets(world, sets);
+        List<String> added = IntStream.range(48, nodes).mapToObj(i -> "n" + i).toList();
+        assertThat(world.copies)
+                .as("seed %d", seed)
+                .isEqualTo(NodeCounts.replicas(world.state.dataGroups()).sum(added));
+    }
+
+    @Test
+    void nodesThatJoinOneByOneWhileLeadersChangeAndIndicesAreMadeEndInWholeSets() {
+        World world = harborline();
+        for (int nodes = 49; nodes <= 60; nodes++) {
+            world.growTo(nodes, 3);
+            for (int step = world.random.nextInt(6); step > 0; step--) {
+                world.plan();
+                world.finishMoves(0.5);
+                switch (world.random.nextInt(6)) {
+                    case 0 -> world.destinations = new Destinations();
+                    case 1 -> world.createIndex(world.random.nextInt(1, 30), 2);
+                    default -> {}
+                }
+            }
+        }
+        world.settle();
+        assertWholeSets(world, 20);
+        int copies = world.copies;
+        world.createIndex(480, 2);
+        world.settle();
+        assertThat(world.copies)
+                .as("a new index lies on those sets, seed %d", seed)
+                .isEqualTo(copies);
+    }
+
+    @Test
+    void aLostNodeCostsOnlyItsOwnReplicasUntilAnotherTakesItsPlace() {
+        World world = harborline();
+        int held = NodeCounts.replicas(world.state.dataGroups()).get("n6");
+        world.lose("n6");
+        world.settle();
+        assertThat(world.copies).as("seed %d", seed).isBetween(held, held + 2);
+        world.growTo(49, 3);
+        world.settle();
+        assertWholeSets(world, 16);
+    }
+
+    @Test
+    void aClusterThatAnEarlierBuildScatteredHeals() {
+        World world = harborline();
+        List<List<String>> zones =
+                Stream.of("z0", "z1", "z2").map(world::inZone).toList();
+        world.state = world.state.withChanges(world.state
+                .dataGroups()
+                .map(group -> new GroupChange(
+                        group,
+                        group.settledOn(zones.stream()
+                                .map(zone -> zone.get(world.random.nextInt(zone.size())))
+                                .toList())))
+                .toList());
+        world.settle();
+        assertWholeSets(world, 16);
+        assertThat(world.copies).as("seed %d", seed).isLessThanOrEqualTo(2 * 120);
+    }
+
+    @Test
+    void duringAHoldASecondLossLosesNoReplicaAndADrainIsStillCarriedOut() {
+        World world = harborline();
+        world.inZone("z1").forEach(world::lose);
+        world.lose("n0");
+        world.settle();
+        assertThat(world.copies)
+                .as("its groups have no majority, seed %d", seed)
+                .isZero();
+
+        world.bringUp(world.state.nodes().get("n0"));
+        for (String node : List.of("n0", "n4")) {
+            world.put(world.state.nodes().get(node).withDraining(true));
+            world.settle();
+            assertThat(world.state.dataGroups()).as("seed %d", seed).noneMatch(group -> group.isOn(node));
+            world.put(world.state.nodes().get(node).withDraining(false));
+        }
+        world.calmDown();
+        assertWholeSets(world, 16);
+    }
+
+    @Test
+    void aFourthZoneTakesTheReplicasOfOneThatIsAway() {
+        World world = new World(new SplittableRandom(seed), 0);
+        world.growTo(12, 4);
+        world.createIndex(48, 2);
+        world.settle();
+        world.inZone("z1").forEach(world::lose);
+        world.settle();
+        assertThat(world.state.dataGroups())
+                .as("seed %d", seed)
+                .allMatch(group -> group.members().stream().allMatch(world.state::isUp)
+                        && Zones.crowding(world.state, group.members()) == 0);
+        world.calmDown();
+        assertWholeSets(world, 4);
+    }
+
+    @Test
+    void theLastNodesOfAZoneThatReturnsGetTheirTime() {
+        World world = harborline();
+        Outages.Watch watch = new Outages.Watch(Duration.ofNanos(60));
+        List<String> zone = world.inZone("z1");
+        zone.subList(0, 8).forEach(world::lose);
+        assertThat(watch.look(world.state, Set.of(), 0).awayZones()).isEmpty();
+        zone.forEach(world::lose);
+        assertThat(watch.look(world.state, Set.of(), 100).awayZones()).containsExactly("z1");
+        zone.subList(0, 12).forEach(node -> world.bringUp(world.state.nodes().get(node)));
+        assertThat(watch.look(world.state, Set.of(), 160).awayZones()).containsExactly("z1");
+        assertThat(watch.look(world.state, Set.of(), 161).awayZones()).isEmpty();
+    }
+
+    @Test
+    void votersAreChosenAmongTheLargerNodes() {
+        World world = new World(new SplittableRandom(seed), 0);
+        IntStream.range(0, 200).forEach(i -> world.put(node("n" + i, new NodeTraits(i < 195 ? 1 : 8, true, true))));
+        world.settle();
+        assertThat(world.state.metadata().members()).containsExactlyInAnyOrder("n195", "n196", "n197", "n198", "n199");
+    }
+
+    /** Zones of any number and size, which come and go, with any number of replicas. */
+    @Test
+    void plansAmongZonesAreSafeAndANewLeaderFindsNothingToDo() {
+        for (long history = seed; history < seed + HISTORIES / 4; history++) {
+            SplittableRandom random = new SplittableRandom(history);
+            World world = new World(random, 0);
+            int zones = random.nextInt(1, 6);
+            try {
+                for (int step = 0; step < 40; step++) {
+                    if (step == 0 || random.nextInt(3) == 0) {
+                        for (int added = random.nextInt(1, 4); added > 0; added--) {
+                            String name = "n" + world.state.nodes().size();
+                            world.put(new NodeInfo(name, "", "", "", "z" + random.nextInt(zones), true, false));
+                        }
+                    }
+                    switch (random.nextInt(20)) {
+                        case 0 -> world.inZone("z" + random.nextInt(zones)).forEach(world::lose);
+                        case 1 -> world.longGone.addAll(world.gone);
+                        case 2 -> world.destinations = new Destinations();
+                        case 3 -> world.createIndex(random.nextInt(1, 50), random.nextInt(6));
+                        case 4 -> world.settle();
+                        default -> world.upset();
+                    }
+                    world.plan();
+                    world.finishMoves(0.5);
+                }
+                world.calmDown();
+                world.assertRepaired();
+                List<String> takers = InitialPlacement.dataTakers(world.state);
+                assertThat(world.state.dataGroups())
+                        .allMatch(group -> Zones.crowding(world.state, group.members())
+                                == Zones.crowding(
+                                        world.state,
+                                        Zones.spreadOut(
+                                                world.state,
+                                                takers,
+                                                group.members().size(),
+                                                String::compareTo)));
+                world.destinations = new Destinations();
+                assertThat(world.plan()).isEmpty();
+            } catch (AssertionError e) {
+                throw new AssertionError("with -Dseed=" + history, e);
+            }
+        }
+    }
+
+    @Test
+    void atRestTheSetsAreDisjointButForTheRemainder() {
+        for (long history = seed; history < seed + HISTORIES / 4; history++) {
+            SplittableRandom random = new SplittableRandom(history);
+            World world = new World(random, 0);
+            int zones = random.nextBoolean() ? 1 : 3;
+            world.growTo(random.nextInt(3, 20), zones);
+            int indices = random.nextBoolean() ? 1 : random.nextInt(2, 5);
+            for (int index = 0; index < indices; index++) {
+                world.createIndex(random.nextInt(1, 100), 2);
+                world.settle();
+                world.growTo(world.state.nodes().size() + random.nextInt(7), zones);
+            }
+            // To even out several indices, or unequal zones, a spare node may have to take replicas from further sets.
+            if (zones > 1 || indices > 1) {
+                world.growTo(Math.ceilDiv(world.state.nodes().size(), 3) * 3, zones);
+            }
+            world.settle();
+            world.assertRepairedAndEven();
+            assertThat(nodesOutsideSets(world.state.dataGroups().toList()))
+                    .as("-Dseed=%d", history)
+                    .isLessThanOrEqualTo(4L * (world.state.nodes().size() % 3));
+        }
+    }
+
     private static final class World {
         final RandomGenerator random;
         final Set<String> gone = new TreeSet<>();
+        final Set<String> longGone = new TreeSet<>();
+        Destinations destinations = new Destinations();
+        /** How many replicas of indices have been sent to a node. */
+        int copies;
+
         ClusterState state = new ClusterState(
                 1, Map.of(), Map.of(), ClusterState.EMPTY.metadata().settledOn(List.of("n0")));
 
@@ -367,12 +619,38 @@ class PlacementPlannerTest {
 
         void bringUp(NodeInfo node) {
             gone.remove(node.name());
-            put(new NodeInfo(node.name(), "", "", "", node.zone(), true, node.draining()));
+            longGone.remove(node.name());
+            put(new NodeInfo(node.name(), "", "", "", node.zone(), true, node.draining(), node.traits()));
+        }
+
+        void lose(String node) {
+            put(state.nodes().get(node).asDown());
+            gone.add(node);
+        }
+
+        List<String> inZone(String zone) {
+            return state.nodes().keySet().stream()
+                    .filter(node -> state.zoneOf(node).equals(zone))
+                    .toList();
+        }
+
+        /** Adds nodes of eight cores, to each of so many zones in turn. */
+        void growTo(int nodes, int zones) {
+            for (int i = state.nodes().size(); i < nodes; i++) {
+                put(new NodeInfo("n" + i, "", "", "", "z" + i % zones, true, false, new NodeTraits(8, true, true)));
+            }
+        }
+
+        Outages outages() {
+            return new Outages(Outages.zonesMostlyDown(state, longGone), longGone);
         }
 
         void createIndex(int shards, int replicas) {
+            createIndex(new IndexSettings(shards, replicas, 1));
+        }
+
+        void createIndex(IndexSettings settings) {
             if (!InitialPlacement.takers(state).isEmpty()) {
-                IndexSettings settings = new IndexSettings(shards, replicas, 1);
                 state = state.withIndex(new IndexInfo(
                         "i" + state.indices().size(),
                         new UUID(0, 0),
@@ -407,7 +685,8 @@ class PlacementPlannerTest {
         List<GroupChange> plan() {
             List<GroupChange> changes = PlacementPlanner.plan(
                     state,
-                    new PlacementPlanner.Conditions(gone, Set.of(), false, Map.of(), Set.of(), Disks.SOUND),
+                    new PlacementPlanner.Conditions(gone, outages(), Set.of(), false, Map.of(), Set.of(), Disks.SOUND),
+                    destinations,
                     random);
             assertThat(changes).extracting(GroupChange::from).doesNotHaveDuplicates();
             changes.forEach(change -> assertSafe(change.from(), change.to()));
@@ -417,6 +696,7 @@ class PlacementPlannerTest {
                             .filter(node -> !change.from().hosts().contains(node))));
             assertThat(state.nodes().keySet())
                     .allMatch(node -> arrivals.get(node) <= PlacementPlanner.MAX_ARRIVALS_PER_NODE);
+            copies += arrivals.sum(List.copyOf(state.nodes().keySet()));
             state = state.withChanges(changes);
             return changes;
         }
@@ -514,7 +794,7 @@ class PlacementPlannerTest {
             } while (!plan().isEmpty());
         }
 
-        void assertRepairedAndEven() {
+        void assertRepaired() {
             List<String> takers = InitialPlacement.takers(state);
             assertThat(state.groups())
                     .allMatch(group -> group.started()
@@ -529,6 +809,12 @@ class PlacementPlannerTest {
                                 && group.readers().size()
                                         == Math.min(
                                                 takers.size(), index.settings().replicas() + 1));
+            }
+        }
+
+        void assertRepairedAndEven() {
+            assertRepaired();
+            for (IndexInfo index : state.indices().values()) {
                 assertThat(gap(NodeCounts.replicas(index.groups().stream())))
                         .as("replicas of " + index.name())
                         .isLessThanOrEqualTo(1);

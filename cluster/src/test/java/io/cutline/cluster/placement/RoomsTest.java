@@ -34,6 +34,7 @@ class RoomsTest {
     private final Map<String, NodeInfo> nodes = new TreeMap<>();
     private final Map<String, DiskRoom> rooms = new TreeMap<>();
     private final Map<String, Set<UUID>> failing = new TreeMap<>();
+    private final Destinations destinations = new Destinations();
     private ClusterState state;
 
     @Test
@@ -186,9 +187,15 @@ class RoomsTest {
 
     private void settle() {
         var conditions = new PlacementPlanner.Conditions(
-                Set.of(LOST), Set.of(), false, Rooms.thatMatter(rooms), Set.of(), new Disks(Rooms.low(rooms), failing));
+                Set.of(LOST),
+                Outages.NONE,
+                Set.of(),
+                false,
+                Rooms.thatMatter(rooms),
+                Set.of(),
+                new Disks(Rooms.low(rooms), failing));
         for (int round = 0; round < 20; round++) {
-            state = state.withChanges(PlacementPlanner.plan(state, conditions, random));
+            state = state.withChanges(PlacementPlanner.plan(state, conditions, destinations, random));
             finishMoves();
         }
     }

@@ -47,6 +47,10 @@ public enum NodeSetting {
             Kind.BYTES,
             "100mb",
             "How much a node sends and receives each second to rebuild or move replicas. 0 is no limit."),
+    ZONE_WAIT(
+            Kind.TIME,
+            "6h",
+            "How long the replicas of a zone that is away wait for it, before the other zones take them."),
     /**
      * Allows snapshots to a shared folder. It is off because only the operator knows which folder every node has
      * mounted, and a request must not choose where a node writes. Set it to use a repository of type {@code fs}. See
