@@ -159,6 +159,7 @@ Every entry is listed below by subject, with the earlier or more basic ones firs
 - [The order of an input](input-order.md)
 - [Which expression is a key of grouping sets](keys-of-grouping-sets.md)
 - [Time zones](time-zones.md)
+- [Letters and their case](letters.md)
 - [What the groups of a regular expression capture](groups-of-a-match.md)
 - [Client connections: a thread each, on top of Netty](client-connections.md)
 - [Cursors, savepoints and cancelling](cursors-and-cancelling.md)

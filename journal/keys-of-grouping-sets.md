@@ -9,5 +9,6 @@ some groups, so either mistake gives wrong rows. Of the 28 statements of `groupi
 | Two equal columns were one key | | The second becomes a cast to its own type, which no statement can produce. `coalesce(x)` was tried first, and collided with a written one |
 | An implied cast matched a written one | Disguising each operator's operands was built first. Then `NOT IN`, `IS DISTINCT FROM`, `CASE x WHEN` and `to_json` turned out to be made of parts that match keys too | `WrittenCalls`: only what a term became may be a key, and the casts that PostgreSQL adds as well |
 
-**Left different.** PostgreSQL 15 simplifies before it looks for keys, so it misses the key `a = 3` in `NOT a = 3`, and a `BETWEEN` at the top of `HAVING`. That shows only
-if `a` is a key too. Cutline reads the key that was written.
+**Refused.** PostgreSQL 15 simplifies before it looks for keys, so it misses the key `a = 3` in `NOT a = 3`, and a `BETWEEN` at the top of `HAVING`. That shows only
+if `a` is a key too. Cutline read the key that was written, and so gave other rows. It also missed `a + (1 + 2)` for the key `a + 3`, which PostgreSQL finds.
+To follow PostgreSQL would mean copying its simplifier, for results that its own developers call wrong. So `SimplifiedKeys` refuses both kinds, but only where the key can be computed from other keys.

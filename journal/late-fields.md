@@ -60,9 +60,13 @@ Columns, projections, join indices and numberings go on holding NULL, so none of
 
 **The ways out** are to mend the document, a session's `cutline.ignore_malformed`, and the field's `ignore_malformed`. We found the need for the setting by reading `backup`, which tells a document's width by its NULLs and would have failed.
 An option that is added later has a value of its own, so that a shard's digests can leave it out. As a plain change it would have counted as a replaced mapping, and every field of every earlier row would have been read from its source for good. `PutMapping` says whether it may add it, so an old entry that was refused is refused again.
-Below wire level 9 nothing is checked, since the option cannot be added and old replicas would answer anyway.
+Below wire level 9 the option cannot be added.
 
 **What it costs.** The first query of a late field on a replica parses its sources once more. That was not measured. Other queries pay a look-up for each shard and field, once for each set of shared readers.
 
 **What was run.** `MisfitPropertyTest` compares readers of all ages with a model, through updates, merges and restarts. `MisfitsTest` tries joins, searches, deletions, nested tables and a named cut.
 `repro/fixed/late_field_hides_a_value.py` adds a join index, restarts and a snapshot, and with `earlier` a folder of 09c368c4. With the check turned off, four of the five cases of `MisfitsTest` failed; the fifth reads with the setting.
+
+**Below level 9** the check was off at first, so an upgraded node went on summing 19.99 and 5 to 5 until `finish-upgrade`. Its field in a fragment is one that older nodes skip, so it is now sent at any level.
+A worker of 09c368c4 still gives NULL, as that release does. A coordinator could find the documents on such a worker by a plain scan of the sources, but it cannot tell which fields are late, so every sparse field would be parsed under load.
+`StoredFormatsTest` tests it at level 8.

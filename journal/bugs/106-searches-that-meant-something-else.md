@@ -14,3 +14,6 @@ A second test found that the headers of an `_msearch` still dropped options by n
 
 **A stored template with `hidden`** must go on making indices, or sinks would drop their writes. At 09c368c4 a deletion by pattern then hit them. `HiddenNames` now refuses a search or count whose pattern reaches an index only by a name that its template hides (`SearchTest.aTemplateThatWasStored…`).
 To pass over them, as OpenSearch does, needs a flag on each index, which those that exist lack. The template is no proof, since an index may be older than it or have overruled it, and a wrong guess would drop hits in silence. Once the template is stored again without `hidden`, or deleted, its indices are visible.
+
+**Other options of such a template** changed what OpenSearch matches, and were dropped: a default search pipeline, a changed `standard` analyzer, `allow_unmapped_fields` and `split_queries_on_whitespace`.
+`UnheededOptions` refuses searches of the indices that it matches, until it is stored again. Writes and SQL go on (`SearchTest.aStoredOption…`).

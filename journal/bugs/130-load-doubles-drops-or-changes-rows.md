@@ -64,4 +64,7 @@ Two lists of usual words and the comparison of spellings are deleted. They had a
 
 **Cost.** A table of only text needs `--header` for its first load, and a script that loads in parts needs `--append`. One that always gives it has no check, so `--id` serves it better.
 
-**Left.** Two loads that begin at once may both find the index empty. In a file with no header, a first row with a word of its own among numbers, such as `unknown`, is taken for the header.
+**Two first loads at once** both found the index empty, and doubled it. A load now takes a turn before it fills an empty index: it raises the version of a tombstone, which only one writer can do. The other waits for its rows, and is then checked as usual.
+To send one row and look again would need no tombstone, but that row must be taken back, which a bulk's actions cannot be. `LoadTest.ofTwoFirstLoadsAtOnceOneIsRefused` tests it.
+
+**Left.** In a file with no header, a first row with a word of its own among numbers, such as `unknown`, is taken for the header.

@@ -22,5 +22,9 @@ A backup also sums a hash of every date column, nested ones too, and the restore
 
 **The cost.** A backup reads a second, short row for each row that has a date column. A field that some later document does not fit is mapped after all the earlier ones, which then have it only in their sources.
 
-**Left.** A backup that 09c368c4 took at level 8 does not say which documents are earlier, and has no instants, so nothing can tell. All its documents get the new rules, and the restore says that it compared no dates.
-A leader of 09c368c4 does not say either. That backup has the instants, so its restore fails if they moved.
+**A backup that 09c368c4 took at level 8** does not say which documents are earlier, and has no instants. We had written that nothing can tell, and gave all its documents the new rules. But a program can tell whether it matters.
+Before it creates anything, the restore has a node read each source under both rules (`_compare_dates`). If any date differs it names the document and stops, until `--written` says which holds.
+To restore twice and compare would have needed no endpoint, but level 9 and twice the time. To pick out doubtful dates in the tool would have been a second parser. The cost is one more pass over such a backup.
+`BackupTest.aBackupThatDoesNotSay…` tests it.
+
+**Left.** A leader of 09c368c4 does not say either. That backup has the instants, so its restore fails if they moved.

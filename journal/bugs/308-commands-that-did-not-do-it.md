@@ -13,7 +13,7 @@ Found by a model's reading of the `admin` and `cluster` commands and of snapshot
 **Tests.** `AdminCommandTest` (5 of its 6 cases), `LauncherTest` and `SnapshotTest.whatCannotBeDoneIsRefused` failed before the fixes. The last stopped at its first check, so the purge's was not seen to fail.
 
 **Read, and left.**
-- A restore answers 200 with `not_restored` for an alias, view or template whose name is taken. The answer says so, and a restore beside the original would otherwise always fail.
+- A restore answered 200 with `not_restored` for an alias, view or template whose name was taken. Scripts read only the status, so it is now refused unless it has OpenSearch's `"partial": true`.
 - `cluster start` exits with 0 if an index stays red, and prints the health. It promises that the nodes serve.
 - `drain` only begins a drain, as its help says. `confirm-alone` is acknowledged by a node that was not waiting for it.
 - An exclusion that matches no index is ignored in a snapshot or restore. That only adds an index.

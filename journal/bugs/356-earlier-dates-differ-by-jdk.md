@@ -25,5 +25,29 @@ is written again though the replicas agreed. Like any that is written again, it 
 
 **Tests.** `EarlierDatesTest` has two replicas that differ, in the memtable, in a segment and in nested rows. `PinnedZonesTest` holds the stored form. `replicas_differ_by_their_jdks.py` runs real nodes on an altered JDK.
 
-**Left.** Replicas can differ until `finish-upgrade` and that pass, and for good at a cut that was named before it. A document that its mapping no longer takes is only named in the log.
-Which region a long name such as `Pacific Time` means still comes from each JDK. So do the rules for a `null_value`, and for an ambiguous date that `import` copied into a shard without earlier rows.
+## What that left
+
+| went by each node's JDK | now |
+| --- | --- |
+| earlier rows, until `finish-upgrade` and that pass, and for good at older named cuts | A read compares the dates itself, and fails with the document's id. Before any rules are pinned it compares with the shipped ones, which are all that replicas share |
+| a `null_value` that names a region | It was read once for all shards, outside any pin. An earlier row now reads it again |
+| the guess at an ambiguous date that `import` or a restore copied | It goes by the shipped rules. The pass now covers every shard of an earlier build, to mend what those stored |
+| which names of zones there are, and what each means | `ZoneNames` comes with the build |
+
+**The names** could not be changed, since old logs are replayed. So the table is JDK 25's own, and the formatter is handed regions in place of names. We compared it with the old reader on 98,670 texts: every name, in three patterns, at eleven times and under both editions.
+The first try differed on 254. It asked the shipped rules whether an instant is in summer, and those did not know that Amman's or Istanbul's summer time had become standard. The library itself left 18, from Morocco's newer rules and Ireland in 1969.
+The table now lists where the two disagree until 2103, and none differs.
+
+| option for the names | why not |
+| --- | --- |
+| A `TimeZoneNameProvider` | The JDK's parser takes its names only from its own bundles |
+| Refuse long names from level 9 on | It breaks feeds that work, and mends no stored row |
+| Refuse to run on a JDK with other names | Any update of the JDK could then stop an index |
+
+**Tests.** `ZoneNamesTest` runs a second JVM without the CLDR. `EarlierDatesTest` has the other three, and `replicas_differ_by_their_jdks.py` now demands a refusal before `finish-upgrade`.
+
+**The cost.** After an upgrade, each date field of each shard is parsed once more in the background. The first query of such a field in a shard with earlier rows does that too, which was not timed.
+Until `finish-upgrade`, a date for which this JDK and the shipped rules differ is refused, even if all nodes have that JDK.
+
+**Left.** In a shard without earlier rows, a read looks only at fields with a `null_value` or a format that names zones. So an hour that a region has twice, copied by 09c368c4 into a field of the default format, can differ until the pass.
+The names of months and days still come from the JDK.

@@ -33,7 +33,7 @@ Data is deleted only on positive evidence. A missing entry, a failed read or a s
 - [A node that missed one survey looked drained](paused-node-looks-drained.md)
 - [A leader's rotten file destroyed its follower's sound state](rotten-snapshot.md)
 - [One lost disk could lose writes while two voters became three](third-voter-unheard-of.md)
-- N2: [One stale "no such file" during a sweep destroyed a snapshot](n2-stale-name-destroys-a-snapshot.md)
+- N2, 441: [One stale "no such file" during a sweep destroyed a snapshot](n2-stale-name-destroys-a-snapshot.md)
 - [A named cut that the metadata had forgotten did not protect its index](forgotten-cut-does-not-protect.md)
 - 500: [`accept-data-loss` gave up a node that was just joining](500-joining-node-taken-for-gone.md)
 

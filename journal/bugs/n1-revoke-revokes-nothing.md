@@ -24,3 +24,6 @@
 A right that a user has from a role outlasts a `REVOKE` from the user, as in PostgreSQL.
 
 **Tests.** `acceptance.clients.GrantsTest`. All six failed with the product's sources put back to before the fix.
+
+**Old grants on `*`** went on covering later indices, and whatever a `REVOKE` had seemed to take, with only a line in the changelog. `finish-upgrade` now refuses until each such grantee is narrowed or named (`StoredFormatsTest`).
+To stop honouring them would have locked every feed out in the middle of an upgrade, and to expand them to today's indices would have kept the failed revocations.

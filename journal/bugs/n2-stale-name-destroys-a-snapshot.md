@@ -24,6 +24,9 @@ For other file systems, verification has each node look for the probe before it 
 **A wrong guess (369).** At first a deleted snapshot with no `ended` in the list of files got no day, so that a failed one was freed at once. A model's independent test hid that file, and the day was gone:
 the same bug, one step on. Every deleted snapshot now has its day, and a blob that is listed and not found stops the sweep.
 
+**And one more (441).** A model's independent test hid that file from the list and from reads at once. The deleted snapshot then kept its own folder, and lost what it had borrowed.
+It now keeps all that its head says it may borrow, and if that cannot be read either, nothing is freed. The simulation hides each blob from both too.
+
 **Options.**
 - *Undeleting* a snapshot would break the rule that a piece which nobody needs is never needed again. A restore from the note has no such race: at worst it fails.
 - *A repository setting* for the day would be refused by 09c368c4 nodes during an upgrade. `?purge` needs no wire level, and also serves a repository that has no room for a note.

@@ -24,7 +24,7 @@ def answers() -> list[Any]:
         must("a cut", c.sql(node, "SELECT count(*) FROM t", freshness="latest"))
         paused = (node + 1) % 3
         c.signal(paused, "STOP")
-        found += [c.sql(node, "SELECT at FROM t")[1]["rows"] for _ in range(20)]
+        found += [c.sql(node, "SELECT at FROM t")[1].get("rows", "refused") for _ in range(20)]
         c.signal(paused, "CONT")
         c.green()
     distinct = sorted({str(rows) for rows in found})
@@ -52,8 +52,11 @@ with tempfile.TemporaryDirectory(dir=SCRATCH) as other, Cluster(3, "400m") as c:
     lib.PRODUCT = PRODUCT
     c.cmd("start")
     c.green()
-    if len(answers()) != 2:
+    before = answers()
+    if len(before) != 2:
         end("could not stage: the replicas agree already", 2)
+    if "refused" not in before:
+        end(f"BUG: before finish-upgrade the replicas read {before}", 1)
     must("finish-upgrade", c.call(0, "POST", "/_cluster/_finish_upgrade"))
     deadline = time.time() + 60
     while len(after := answers()) > 1 and time.time() < deadline:

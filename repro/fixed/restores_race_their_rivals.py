@@ -32,7 +32,8 @@ def race(first: tuple[Any, ...], second: tuple[Any, ...], delay: float) -> list[
 
 
 def restore(snapshot: str, name: str) -> tuple[Any, ...]:
-    return "POST", f"/_snapshot/r/{snapshot}/_restore", {"rename_pattern": ".+", "rename_replacement": name}
+    body = {"rename_pattern": ".+", "rename_replacement": name, "partial": True}
+    return "POST", f"/_snapshot/r/{snapshot}/_restore", body
 
 
 def share_an_alias() -> str:

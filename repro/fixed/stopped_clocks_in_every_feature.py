@@ -127,7 +127,7 @@ with Cluster(3, "512m", f"-Dcutline.cores=2 -Dcutline.snapshot_root={SCRATCH}/sn
     if links[-2].getresponse().status == 200:
         answers["a cut that it named"] = cell(c.sql(0, COUNT["query"], cut="woken")[1])
     if links[-1].getresponse().status == 200:
-        renamed = {"rename_pattern": "(.+)", "rename_replacement": "copy-$1"}
+        renamed = {"rename_pattern": "(.+)", "rename_replacement": "copy-$1", "include_aliases": False}
         must("the restore", c.call(0, "POST", "/_snapshot/r/woken/_restore?wait_for_completion", renamed))
         answers["a snapshot that it made"] = c.call(0, "GET", "/copy-*/_count")[1]["count"] // 2
 for what, answer in answers.items():

@@ -21,7 +21,8 @@ with Cluster(1, "400m", f"-Dcutline.snapshot_root={SCRATCH}/cluster-{PORT}") as 
     must("dropping the view", c.sql(0, "DROP VIEW report"))
     must("the deletion", c.call(0, "DELETE", "/orders_1"))
     must("the next index", c.call(0, "PUT", "/orders_2", INDEX if "control" in sys.argv else ALIASED))
-    restore = c.call(0, "POST", "/_snapshot/r/s/_restore?wait_for_completion", {"include_global_state": True})
+    body = {"include_global_state": True, "partial": True}
+    restore = c.call(0, "POST", "/_snapshot/r/s/_restore?wait_for_completion", body)
     must("the restore", restore)
     views = c.sql(0, "SELECT view_name FROM cutline.views")[1]["rows"]
 

@@ -35,3 +35,13 @@ SELECT country, (SELECT count(*) FROM parts WHERE id <= grouping(s.country, s.co
 SELECT country FROM sales s GROUP BY ROLLUP (country) HAVING EXISTS (SELECT WHERE grouping(s.country) = 1)
 error SELECT (SELECT grouping(code)) FROM sales GROUP BY ROLLUP (country)
 error SELECT 1 FROM sales WHERE (SELECT grouping(country)) = 0 GROUP BY ROLLUP (country)
+
+-- PostgreSQL looks for keys only after it has simplified
+unsupported SELECT NOT qty = 3, count(*) FROM sales GROUP BY ROLLUP (qty, qty = 3)
+unsupported SELECT NOT qty <> 3, count(*) FROM sales GROUP BY ROLLUP (qty, qty = 3)
+unsupported SELECT qty <> 3, count(*) FROM sales GROUP BY ROLLUP (qty, NOT qty = 3)
+unsupported SELECT (qty = 3) = false, count(*) FROM sales GROUP BY ROLLUP (qty, qty = 3)
+unsupported SELECT qty % (1 + 2), count(*) FROM sales GROUP BY ROLLUP (qty, qty % 3)
+unsupported SELECT qty BETWEEN 2 AND 4 AND qty <> 3, count(*) FROM sales GROUP BY ROLLUP (qty, qty BETWEEN 2 AND 4)
+unsupported SELECT qty, count(*) FROM sales GROUP BY ROLLUP (qty, qty BETWEEN 2 AND 4) HAVING qty BETWEEN 2 AND 4
+SELECT qty = 3, qty % 3, qty / 2, count(*) FROM sales GROUP BY ROLLUP (qty, qty = 3, qty % 3)

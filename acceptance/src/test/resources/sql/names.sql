@@ -43,3 +43,6 @@ SELECT mm, (SELECT count(*) FROM parts p WHERE p."size.mm" = size.mm) FROM (VALU
 SELECT mm FROM (VALUES (8), (3), (1)) size (mm) WHERE NOT EXISTS (SELECT FROM parts WHERE part = size.mm)
 SELECT mm, n FROM (VALUES (8), (3)) size (mm), LATERAL (SELECT count(*) AS n FROM parts WHERE "size.mm" = size.mm) q
 SELECT mm, (SELECT (SELECT max(size.mm + p.id) FROM parts p) FROM makers LIMIT 1) FROM (VALUES (80), (3)) size (mm)
+
+-- In PostgreSQL this is the later query, and not the index
+unsupported WITH RECURSIVE a AS (SELECT count(*) FROM parts), parts AS (SELECT 1) SELECT * FROM a

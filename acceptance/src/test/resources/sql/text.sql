@@ -25,7 +25,7 @@ SELECT id FROM makers WHERE about OPERATOR(pg_catalog.~) '(?:wire|nuts)$' AND na
 SELECT E'a\nb' ~ 'a.b', E'a\nb' ~ '^b', E'a\n' ~ 'a$', 'a.b' ~ 'a\.b', 'a\b' ~ 'a\\b', 'é' ~ '\w', '' ~ ''
 unsupported SELECT id FROM makers WHERE about ~ '\bwire'
 unsupported SELECT id FROM makers WHERE about ~ '(e)\1'
-unsupported SELECT id FROM makers WHERE name ~* 'ZOË'
+SELECT id FROM makers WHERE name ~* 'ZOË'
 unsupported SELECT id FROM makers WHERE name SIMILAR TO 'A%'
 SELECT substring(name FROM '1') FROM makers
 
@@ -39,7 +39,7 @@ SELECT id FROM makers WHERE match(country, 'de fr') AND match(lower(about), 'Wir
 
 -- Where RE2 would read a pattern otherwise
 SELECT '2024' ~ '^[0-9]{04}$', 'aa' ~ '^a{00,010}$', 'a{01}' ~ '^a\{01}$', '' ~ '^a{0}$', '0' ~ '[{01}]'
-SELECT n, p, chr(n) ~ p, chr(n) ~* p FROM (VALUES (11), (32), (75), (92), (115), (133), (383), (8490)) c(n), (VALUES ('\s'), ('\S'), ('[\s]'), ('[^\sk]'), ('[x\S]'), ('[\\s]'), ('k'), ('[a-z]'), ('\W'), ('[[:cntrl:]]'), ('[:cntrl:]')) v(p)
+SELECT n, p, chr(n) ~ p, chr(n) ~* p FROM (VALUES (11), (32), (75), (92), (115), (134), (383), (8490)) c(n), (VALUES ('\s'), ('\S'), ('[\s]'), ('[^\sk]'), ('[x\S]'), ('[\\s]'), ('k'), ('[a-z]'), ('\W'), ('[[:cntrl:]]'), ('[:cntrl:]')) v(p)
 unsupported SELECT 'a' ~ '[^\s'
 
 -- An anchor cannot be repeated
@@ -47,3 +47,15 @@ SELECT 'a*' ~ '[^*]', 'a*' ~ '[$*]', '^^' ~ '\^*', 'a' ~ '(^)a', '{' ~ '^{'
 unsupported SELECT 'a' ~ '^*'
 unsupported SELECT 'a' ~ 'a${2}'
 SELECT right('abc', -2147483648), right('abc', -2147483647), left('abc', -2147483648)
+
+-- Letters and their case are those of Unicode, except under COLLATE "C"
+SELECT s, lower(s), upper(s), initcap(s) FROM (VALUES ('Ayşe ÖZTÜRK'), ('öztürk ltd'), ('Straße 5'), ('ΟΔΟΣ Αθηνάς'), ('İzmir'), ('Kelvin K'), ('a b'), ('«Łódź»'), ('𐐀𐐨'), ('plain_1')) v (s)
+SELECT s, s ILIKE '%öztürk%', s NOT ILIKE 'ΟΔΟς%', s ILIKE 'izmir', s ILIKE '%n k', s ILIKE '𐐨_', s ILIKE ANY (ARRAY['%ŁÓDŹ%', 'x']) FROM (VALUES ('Ayşe ÖZTÜRK'), ('öztürk ltd'), ('Straße 5'), ('ΟΔΟΣ Αθηνάς'), ('İzmir'), ('Kelvin K'), ('a b'), ('«Łódź»'), ('𐐀𐐨'), ('plain_1')) v (s)
+SELECT s, s ~* 'öztürk', s !~* '^[à-ü]', s ~* '[^a-zß 0-9]', s ~* ANY (ARRAY['ŁÓDŹ']), s ~ '^\w+\s\w+$', s ~ '^[[:upper:]]', s ~* '^[[:upper:]]+$', s ~ '[[:punct:]]' FROM (VALUES ('Ayşe ÖZTÜRK'), ('öztürk ltd'), ('Straße 5'), ('ΟΔΟΣ Αθηνάς'), ('İzmir'), ('Kelvin K'), ('a b'), ('«Łódź»'), ('𐐀𐐨'), ('plain_1')) v (s)
+SELECT s, regexp_replace(s, '\W', '-', 'g'), regexp_replace(s, 'Ö', 'o', 'gi'), regexp_replace(s, '\w', '*'), regexp_count(s, '\w'), substring(s FROM '\w+'), regexp_match(s, '(\w+|x) (\S+)') FROM (VALUES ('Ayşe ÖZTÜRK'), ('öztürk ltd'), ('Straße 5'), ('ΟΔΟΣ Αθηνάς'), ('İzmir'), ('Kelvin K'), ('a b'), ('«Łódź»'), ('𐐀𐐨'), ('plain_1')) v (s)
+SELECT s, regexp_matches(s, '\w+', 'g') FROM (VALUES ('Ayşe ÖZTÜRK'), ('öztürk ltd'), ('Straße 5'), ('ΟΔΟΣ Αθηνάς'), ('İzmir'), ('Kelvin K'), ('a b'), ('«Łódź»'), ('𐐀𐐨'), ('plain_1')) v (s)
+SELECT s, regexp_matches(s, '\w+') FROM (VALUES ('Ayşe ÖZTÜRK'), ('öztürk ltd'), ('Straße 5'), ('ΟΔΟΣ Αθηνάς'), ('İzmir'), ('Kelvin K'), ('a b'), ('«Łódź»'), ('𐐀𐐨'), ('plain_1')) v (s)
+SELECT s, regexp_split_to_table(s, '\W+') FROM (VALUES ('Ayşe ÖZTÜRK'), ('öztürk ltd'), ('Straße 5'), ('ΟΔΟΣ Αθηνάς'), ('İzmir'), ('Kelvin K'), ('a b'), ('«Łódź»'), ('𐐀𐐨'), ('plain_1')) v (s)
+SELECT s, lower(s COLLATE "C"), initcap(s COLLATE "C"), s COLLATE "C" ILIKE '%öztürk%', s ~* 'Ö' COLLATE "C", s COLLATE "C" ~ '^\w+ ' FROM (VALUES ('Ayşe ÖZTÜRK'), ('öztürk ltd'), ('Straße 5'), ('ΟΔΟΣ Αθηνάς'), ('İzmir'), ('Kelvin K'), ('a b'), ('«Łódź»'), ('𐐀𐐨'), ('plain_1')) v (s)
+SELECT s, s COLLATE "C" < 'b', s COLLATE "C" ILIKE '%öz%', s ILIKE '%öz%', lower(s COLLATE "default") FROM (VALUES ('Ayşe ÖZTÜRK'), ('öztürk ltd'), ('Straße 5'), ('ΟΔΟΣ Αθηνάς'), ('İzmir'), ('Kelvin K'), ('a b'), ('«Łódź»'), ('𐐀𐐨'), ('plain_1')) v (s)
+unsupported SELECT lower(t) FROM (SELECT s COLLATE "C" AS t FROM (VALUES ('Ayşe ÖZTÜRK'), ('öztürk ltd'), ('Straße 5'), ('ΟΔΟΣ Αθηνάς'), ('İzmir'), ('Kelvin K'), ('a b'), ('«Łódź»'), ('𐐀𐐨'), ('plain_1')) v (s)) w

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -63,7 +64,7 @@ class StoredFormatsTest {
                 assertSame(answers, (user, request, body) -> cluster.send(node, user, request, body));
             }
 
-            first.send("admin", "POST /_cluster/_finish_upgrade", "").require();
+            finishUpgrade(first);
             cluster.stop();
             cluster.start();
             cluster.awaitHealth("status", "green");
@@ -81,16 +82,44 @@ class StoredFormatsTest {
         }
     }
 
+    /** What must hold below this build's level, and what changes with it. */
+    private static void finishUpgrade(Client node) throws IOException {
+
+        node.send("admin", "PUT /late", "{}").require();
+        node.send("admin", "PUT /late/_doc/odd", "{\"p\": 19.99}").require();
+        node.send("admin", "PUT /late/_mapping", "{\"properties\": {\"p\": {\"type\": \"long\"}}}")
+                .require();
+
+        assertThat(sql(node, "SELECT sum(p) FROM late")).contains("document [odd] of index [late]");
+        node.send("admin", "DELETE /late", "").require();
+        String folded = "SELECT lower('ÖL')";
+        assertThat(sql(node, folded)).contains("Öl");
+
+        node.send("admin", "PUT /_security/role/all_tables", "{\"rights\": {\"*\": \"read\"}}")
+                .require();
+        assertThat(node.send("admin", "POST /_cluster/_finish_upgrade", "").body())
+                .contains("[all_tables] have a right on *");
+        node.send("admin", "POST /_cluster/_finish_upgrade?keep_wildcard=all_tables", "")
+                .require();
+        node.send("admin", "DELETE /_security/role/all_tables", "").require();
+        assertThat(sql(node, folded)).contains("öl");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"3-c8af770", "4-ba9da66c", "5-17db488a", "6-10d010e9", "7-fd08bf64", "8-09c368c4"})
     void aBackupIsRestored(String build) throws Exception {
         JsonNode answers = unpack(build).required("copies");
         try (LocalCluster cluster = LocalCluster.ofNodes(1).heap("512m").start()) {
-            run(
+            List<String> command = new ArrayList<>(List.of(
                     HOME.resolve("bin/cutline").toString(),
                     "restore",
                     "--http=" + cluster.node(0).http(),
-                    dir.resolve("backup").toString());
+                    dir.resolve("backup").toString()));
+            // It has a date that would differ if its document were older.
+            if (build.endsWith("09c368c4")) {
+                command.add("--written=since-level-8");
+            }
+            run(command.toArray(String[]::new));
             assertSame(answers, clientOf(cluster.rest(0)));
         }
     }
@@ -187,5 +216,10 @@ class StoredFormatsTest {
         try (Program program = new Program(List.of(command), Files.createTempDirectory(dir, "run-"))) {
             assertThat(program.awaitExit()).as(program::output).isZero();
         }
+    }
+
+    private static String sql(Client node, String query) throws IOException {
+        return node.send("admin", "POST /_sql", Json.write(Map.of("query", query, "freshness", "latest")))
+                .body();
     }
 }

@@ -38,7 +38,9 @@ public interface Engine {
             @Added(tag = 0, skippable = true) Optional<Limit> memoryLimit,
             @Added(tag = 1, skippable = true) boolean holdsBack,
             @Since(8) @Added(tag = 2, skippable = true) long patienceMillis,
-            @Since(9) @Added(tag = 3, skippable = true) boolean ignoresMalformed) {
+
+            @Since(value = 9, early = true) @Added(tag = 3, skippable = true)
+            boolean ignoresMalformed) {
         private static final long MOST_PATIENCE_MILLIS = 30_000;
 
         /** The rest of its time is for joining by the keys themselves. */

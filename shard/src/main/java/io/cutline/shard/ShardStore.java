@@ -1,10 +1,12 @@
 package io.cutline.shard;
 
+import io.cutline.core.data.Column;
 import io.cutline.core.data.Mapping;
 import io.cutline.shard.join.JoinIndices;
 import io.cutline.shard.numbering.Numberings;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
 
@@ -48,4 +50,12 @@ public interface ShardStore extends AutoCloseable {
 
     @Override
     void close();
+
+    /**
+     * The id of a document to whose date in this field another replica may give another instant, since each JDK has its own rules of time
+     * zones. Only a shard of an earlier build can have one. The first call for such a shard may parse every source.
+     */
+    default Optional<String> findDoubtfulDate(UUID index, ShardReader reader, boolean isPinned, Column field) {
+        return Optional.empty();
+    }
 }

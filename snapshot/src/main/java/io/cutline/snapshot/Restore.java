@@ -45,13 +45,15 @@ public final class Restore {
     /**
      * @param rename gives an index's new name
      * @param renameAlias likewise, or is empty to restore no alias
+     * @param isPartial whether it may leave out the aliases, views and templates that clash with what the cluster has
      */
     public record Request(
             IndexChoice indices,
             UnaryOperator<String> rename,
             Optional<UnaryOperator<String>> renameAlias,
             UnaryOperator<IndexSettings> settings,
-            boolean withGlobalState) {}
+            boolean withGlobalState,
+            boolean isPartial) {}
 
     private record Source(Restoring restoring, Manifest manifest) {}
 
@@ -150,9 +152,15 @@ public final class Restore {
         offerViews(plan, definitions.views(), isWhole);
         noteViewsOfTakenAliases(plan, sources, definitions.views(), isWhole);
         if (request.withGlobalState()) {
-            definitions
-                    .templates()
+            definitions.templates().stream()
+                    .filter(template -> !before.templates().contains(template))
                     .forEach(template -> plan.offer(template.name(), new Command.PutTemplate(template, true)));
+        }
+        if (!leftAlone.isEmpty() && !request.isPartial()) {
+            throw ErrorCode.BAD_REQUEST.error(
+                    "nothing was restored, since these aliases, views or templates clash with what the cluster has: ",
+                    leftAlone,
+                    ". Give \"partial\": true to restore all else, or use include_aliases or rename_alias_pattern");
         }
         plan.steps.addFirst(new Command.RequireUnused(aliases()));
         return new Command.Together(plan.steps);

@@ -422,6 +422,30 @@ class BackupTest {
     }
 
     @Test
+    void aBackupThatDoesNotSayWhenADateWasWrittenIsAskedAbout() throws IOException, GeneralSecurityException {
+        rest.put(
+                        "/undated",
+                        "{\"mappings\": {\"properties\": {\"at\": {\"type\": \"date\", \"format\": \"yyyy-MM-dd HH:mm z\"}}}}")
+                .require();
+        rest.put("/undated/_doc/winter", "{\"at\": \"2024-01-01 12:00 PST\"}").require();
+        rest.put("/undated/_doc/summer", "{\"at\": \"2024-07-01 12:00 PST\"}").require();
+        assertThat(run(cluster, "backup", "undated").exitCode()).isZero();
+        // As 09c368c4 wrote it.
+        forgeManifest("(?s)\"earlierWidths\" : \\[ ],(.*)\"dates\" : .*(\"hasTombstones\")", "$1$2");
+
+        Program refused = run(fresh, "restore");
+        assertThat(refused.output()).contains("document summer", "nothing was restored", "--written");
+        assertThat(refused.exitCode()).isNotZero();
+        for (var when :
+                Map.of("before-level-8", "19:00", "since-level-8", "20:00").entrySet()) {
+            run(fresh, "restore", "--written", when.getKey()).require();
+            assertThat(answer(fresh, "SELECT max(at) FROM undated").toString())
+                    .contains("2024-07-01T" + when.getValue());
+            fresh.rest(0).delete("/undated").require();
+        }
+    }
+
+    @Test
     void anEmptyNumberKeepsItsMeaningAcrossWireLevels() throws IOException, GeneralSecurityException {
         rest.put("/emptied", "{\"mappings\": {\"properties\": {\"n\": {\"type\": \"long\", \"null_value\": -1}}}}")
                 .require();

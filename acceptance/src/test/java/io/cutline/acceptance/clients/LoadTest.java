@@ -9,6 +9,7 @@ import io.cutline.tools.client.Json;
 import io.cutline.tools.client.RestClient;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
@@ -24,6 +25,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -31,6 +33,8 @@ import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code bin/cutline load}, as a user runs it. */
 @ExtendWith(SharedCluster.class)
@@ -315,6 +319,42 @@ class LoadTest {
         load("repriced", table(header, "%d,2,Kyiv,2024-01-31", 0, 10), http, "--append")
                 .require();
         assertThat(load("repriced", first, http).require()).contains("0 rows loaded, 10 there already");
+    }
+
+    /** The second runs from start to end while the first has found the index empty, or has made it, and has sent no row. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void ofTwoFirstLoadsAtOnceOneIsRefused(boolean exists) throws IOException {
+        String index = "contested_" + exists;
+        String http = cluster.node(0).http();
+        if (exists) {
+            cluster.rest(0)
+                    .put("/" + index, "{\"mappings\": {\"dynamic\": true}}")
+                    .require();
+        }
+        Path edition = table("k,n", "%d,2", 0, 10);
+        var second = new AtomicReference<Program>();
+        HttpServer proxy = proxy((request, answer) -> {
+            if (request.equals(exists ? "POST /_sql" : "PUT /" + index) && second.get() == null) {
+                try {
+                    second.set(load(index, edition, http));
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                }
+            }
+            return answer;
+        });
+        try {
+            Program first = load(
+                    index,
+                    table("k,n", "%d,1", 0, 10),
+                    "127.0.0.1:" + proxy.getAddress().getPort());
+            assertThat(first.output()).contains("an earlier edition");
+            assertThat(List.of(first.exitCode(), second.get().exitCode())).containsExactly(4, 0);
+        } finally {
+            proxy.stop(0);
+        }
+        assertThat(rows("SELECT count(*), sum(n) FROM " + index)).hasToString("[[10,20]]");
     }
 
     @Test

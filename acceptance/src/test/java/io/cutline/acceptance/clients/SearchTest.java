@@ -142,7 +142,7 @@ class SearchTest {
     void aTemplateThatWasStoredWithSuchValuesStillCreatesIndices() {
         rest.put("/_template/veteran?from_backup=true", json("""
                 {'index_patterns': 'veteran-*', 'settings': {'index': {'hidden': true}}, 'aliases': {'veterans': {'is_hidden': true}},
-                 'mappings': {'properties': {'k': {'type': 'keyword', 'split_queries_on_whitespace': true}}}}""")).require();
+                 'mappings': {'properties': {'k': {'type': 'keyword', 'split_queries_on_whitespace': false}}}}""")).require();
         assertThat(rest.put("/veteran-1/_doc/1?refresh=wait_for", "{}").status())
                 .isEqualTo(201);
         try {
@@ -161,6 +161,54 @@ class SearchTest {
             rest.post("/vet*,-veteran-1/_search", all).require();
         } finally {
             rest.delete("/veteran-1").require();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "'settings': {'index.search.default_pipeline': 'mine'}",
+                "'settings': {'analysis.analyzer.standard.stopwords': '_english_'}",
+                "'settings': {'query.parse.allow_unmapped_fields': false}",
+                "'mappings': {'properties': {'k': {'type': 'keyword', 'split_queries_on_whitespace': true}}}"
+            })
+    void aStoredOptionThatWouldChangeTheMatchesStopsSearchesAndNoWrite(String option) {
+        rest.put("/_template/unheeded?from_backup=true", json("{'index_patterns': 'unheeded-*', " + option + "}"))
+                .require();
+        rest.put("/unheeded-1/_doc/1?refresh=wait_for", "{}").require();
+        try {
+            String all = json("{'query': {'ids': {'values': ['1']}}}");
+            for (String path : List.of("/unheeded-1/_delete_by_query", "/unheeded-1/_search", "/unhee*/_count")) {
+                assertThat(rest.post(path, all).body()).as(path).contains("matches the template [unheeded]");
+            }
+            rest.put("/_template/unheeded", json("{'index_patterns': 'unheeded-*'}"))
+                    .require();
+            assertThat(rest.post("/unheeded-1/_count", all)
+                            .require()
+                            .get("count")
+                            .asInt())
+                    .isOne();
+        } finally {
+            rest.delete("/unheeded-1").require();
+            rest.delete("/_template/unheeded").require();
+        }
+    }
+
+    @Test
+    void aPatternIgnoresTheCaseOfAsciiLettersOnly() {
+        rest.put("/cased", json("{'mappings': {'properties': {'k': {'type': 'keyword'}}}}"))
+                .require();
+        try {
+            rest.put("/cased/_doc/1?refresh=wait_for", json("{'k': 'ÖL'}")).require();
+            String search = json("{'query': {'prefix': {'k': {'value': '%s', 'case_insensitive': true}}}}");
+            assertThat(Stream.of("Öl", "öl")
+                            .map(value -> rest.post("/cased/_count", search.replace("%s", value))
+                                    .require()
+                                    .get("count")
+                                    .asInt()))
+                    .containsExactly(1, 0);
+        } finally {
+            rest.delete("/cased").require();
         }
     }
 

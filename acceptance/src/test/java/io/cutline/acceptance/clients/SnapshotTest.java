@@ -151,6 +151,11 @@ class SnapshotTest {
 
             send("DELETE /_snapshot/s3/first?purge", "").require();
             assertThat(send("GET /_cat/snapshots/s3?h=id,status", "").body()).isEqualTo("second SUCCESS\n");
+            Response clashing = send(
+                    "POST /_snapshot/s3/second/_restore" + WAIT,
+                    renamedTo("s3_").replace("true", "false"));
+            assertThat(clashing.status()).isEqualTo(400);
+            assertThat(clashing.body()).contains("nothing was restored", "[sales]");
             assertThat(send("POST /_snapshot/s3/second/_restore" + WAIT, renamedTo("s3_"))
                             .require()
                             .at("/not_restored/0")
@@ -427,7 +432,7 @@ class SnapshotTest {
     }
 
     private static String renamedTo(String prefix) {
-        return "{'rename_pattern': '(.+)', 'rename_replacement': '" + prefix + "$1'}";
+        return "{'partial': true, 'rename_pattern': '(.+)', 'rename_replacement': '" + prefix + "$1'}";
     }
 
     private JsonNode snapshot(String path) {

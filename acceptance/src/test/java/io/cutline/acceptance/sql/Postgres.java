@@ -14,7 +14,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 
-/** The oracle: PostgreSQL 15 with the C collation. */
+/** The oracle: PostgreSQL 15 with the order of C, and the letters of C.UTF-8. */
 final class Postgres implements AutoCloseable {
     /** Agrees with Lucene's standard analyzer on the plain words that the tests search. */
     private static final String MATCH = """
@@ -28,6 +28,7 @@ final class Postgres implements AutoCloseable {
     Postgres() throws IOException, SQLException {
         server = EmbeddedPostgres.builder()
                 .setLocaleConfig("locale", "C")
+                .setLocaleConfig("lc-ctype", "C.UTF-8")
                 .setServerConfig("jit", "off")
                 .setServerConfig("work_mem", "64MB")
                 .setServerConfig("max_parallel_workers_per_gather", "0")

@@ -64,7 +64,7 @@ public final class ExprPrinter {
     }
 
     private String call(Expr.Call call) {
-        List<Expr> args = call.args();
+        List<Expr> args = LetterMark.writtenArgs(call);
         return switch (call.op()) {
             case NOT -> "NOT " + operand(call.arg(0), call);
             case NEGATE -> "-" + operand(call.arg(0), call);

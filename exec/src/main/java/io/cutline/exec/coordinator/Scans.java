@@ -7,7 +7,6 @@ import io.cutline.core.expr.Expr;
 import io.cutline.core.knob.Chance;
 import io.cutline.core.memory.Memory;
 import io.cutline.core.wire.Codec;
-import io.cutline.core.wire.WireLevel;
 import io.cutline.exec.Engine;
 import io.cutline.exec.Execution;
 import io.cutline.exec.exchange.ExchangeManager;
@@ -407,8 +406,7 @@ final class Scans implements PhysicalPlanner.Counts {
 
     Fragment.Target target(IndexInfo index) {
         Fragment.Target target = new Fragment.Target(index).at(query.cut());
-        // Below level 9 a field cannot gain ignore_malformed, and only some replicas would refuse.
-        return query.ignoresMalformed() || !WireLevel.allows(9) ? target : target.refusingMisfitsOf(index.name());
+        return query.ignoresMalformed() ? target : target.refusingMisfitsOf(index.name());
     }
 
     IndexInfo indexOf(Pipeline.Scan scan) {

@@ -8,11 +8,13 @@ import io.cutline.core.expr.SortKey;
 import io.cutline.core.expr.WindowCall.Bound;
 import io.cutline.core.expr.WindowCall.Frame;
 import io.cutline.plan.physical.Step;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Whole partitions in order, and where each row's partition, peers and frame begin and end. Peers are rows that the order ties. */
 final class WindowRows {
-    static final int BYTES_PER_ROW = 4 * Integer.BYTES;
+    static final int BYTES_PER_ROW = 6 * Integer.BYTES;
 
     /** What an exclusion leaves of a frame: the rows before the gap, perhaps the row itself, and the rows after. */
     static final int RANGES_PER_FRAME = 3;
@@ -29,6 +31,9 @@ final class WindowRows {
     private final int[] partitionStarts;
 
     private final int[] groupStarts;
+
+    /** By the column of a bound in times: for each row, the one so far in its partition whose bound lies furthest on. */
+    private final Map<Integer, int[]> furthest = new HashMap<>();
 
     WindowRows(Batch batch, Step.Window step, Runnable checkpoint) {
         this.batch = batch;
@@ -124,16 +129,33 @@ final class WindowRows {
     private int search(Bound bound, int row, int past) {
         Vector keys = batch.column(bound.columns().getFirst());
         Vector moved = batch.column(bound.columns().getLast());
+        int movedRow = moved.type().isTimestamp()
+                ? furthest.computeIfAbsent(bound.columns().getLast(), _ -> furthestRows(moved))[row]
+                : row;
         int low = partitionStart(row);
         int high = partitionEnd(row);
         while (low < high) {
             int middle = (low + high) >>> 1;
-            if (RowOrder.compare(order.getFirst(), keys, middle, moved, row) < past) {
+            if (RowOrder.compare(order.getFirst(), keys, middle, moved, movedRow) < past) {
                 low = middle + 1;
             } else {
                 high = middle;
             }
         }
         return low;
+    }
+
+    /**
+     * A month before 31 March, 01:00 is earlier than a month before 30 March, 23:00, and days do the like when the clocks change.
+     * PostgreSQL never moves a frame's edge back.
+     */
+    private int[] furthestRows(Vector moved) {
+        int[] rows = new int[batch.rows()];
+        for (int row = 0; row < rows.length; row++) {
+            boolean goesBack = row > partitionStart(row)
+                    && RowOrder.compare(order.getFirst(), moved, row, moved, rows[row - 1]) < 0;
+            rows[row] = goesBack ? rows[row - 1] : row;
+        }
+        return rows;
     }
 }

@@ -87,7 +87,9 @@ public record Fragment(
             int shards,
             int maxTerms,
             @Added(tag = 0) Optional<UUID> pin,
-            @Since(9) @Added(tag = 1, skippable = true) String checkedAs) {
+
+            @Since(value = 9, early = true) @Added(tag = 1, skippable = true)
+            String checkedAs) {
         public Target(UUID index, int epoch, int shards, int maxTerms) {
             this(index, epoch, shards, maxTerms, Optional.empty(), "");
         }

@@ -165,7 +165,7 @@ public final class Worker implements AutoCloseable {
                 ScanTask.checkpoint(abandoned);
                 OpenFragment fragment = entry.held().open();
                 try (Readers readers = sharedReaders.open(fragment.fragment().target(), request.cursors())) {
-                    fragment.misfitCheck().require(readers);
+                    fragment.misfitCheck().require(readers, store);
                     long bytes = request.pageBytes(pageBytes);
                     Optional<ScanReply.Page> page =
                             switch (fragment.fragment().numbers().orElse(null)) {

@@ -3,8 +3,11 @@ package io.cutline.server.cli;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.net.UrlEscapers;
 import java.io.IOException;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -91,8 +94,18 @@ final class AdminCommand {
     @Command(
             name = "finish-upgrade",
             description = "Raises the wire level, once every node runs the new build. There is no way back afterwards.")
-    void finishUpgrade() throws IOException {
-        call("POST", "/_cluster/_finish_upgrade");
+    void finishUpgrade(
+            @Option(
+                            names = "--keep-wildcard",
+                            paramLabel = "NAME,...",
+                            description = "The users and roles whose right on * is meant to cover every index.")
+                    Optional<String> kept)
+            throws IOException {
+        call(
+                "POST",
+                "/_cluster/_finish_upgrade"
+                        + kept.map(names -> "?keep_wildcard=" + URLEncoder.encode(names, StandardCharsets.UTF_8))
+                                .orElse(""));
     }
 
     private JsonNode call(String method, String path) throws IOException {

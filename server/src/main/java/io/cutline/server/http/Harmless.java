@@ -100,6 +100,18 @@ public final class Harmless {
         return rowOf(name).isPresent();
     }
 
+    /** Whether {@link #strip} would take it away. */
+    public boolean allows(String name, JsonNode value) {
+        return rowOf(name)
+                .filter(row ->
+                        value.isNull() || row.values().matcher(textOf(value)).matches())
+                .isPresent();
+    }
+
+    private static String textOf(JsonNode value) {
+        return value.isValueNode() ? value.asText() : value.toString();
+    }
+
     /** False if the name is not listed. Throws if it is, and the value is not. */
     public boolean ignores(String name, String value) {
         Optional<Row> row = rowOf(name);
@@ -114,9 +126,7 @@ public final class Harmless {
         ObjectNode rest = Json.object().setAll(options);
         rest.properties().removeIf(option -> {
             JsonNode value = option.getValue();
-            return value.isNull()
-                    ? lists(option.getKey())
-                    : ignores(option.getKey(), value.isValueNode() ? value.asText() : value.toString());
+            return value.isNull() ? lists(option.getKey()) : ignores(option.getKey(), textOf(value));
         });
         return rest;
     }

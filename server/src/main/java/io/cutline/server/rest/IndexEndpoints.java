@@ -21,6 +21,8 @@ import io.cutline.server.http.Json;
 import io.cutline.server.http.Reply;
 import io.cutline.server.http.Request;
 import io.cutline.server.http.Router;
+import io.cutline.shard.document.RereadDates;
+import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -58,6 +60,7 @@ public final class IndexEndpoints {
         admins.add("PUT POST", "/{index}/_mapping", this::putMapping, WriteRequests.RESTORE_KEY);
         readers.add("GET", "/{index}/_settings", request -> describe(request, "settings"));
         admins.add("PUT", "/{index}/_settings", this::putSettings, "force");
+        admins.add("POST", "/{index}/_compare_dates", IndexEndpoints::compareDates);
         admins.add("POST", "/{index}/_accept_data_loss", this::acceptDataLoss);
         for (String all : List.of("", "/_all")) {
             router.forAnyUser().add("GET", all + "/_mapping", request -> describeAll(request, "mappings"));
@@ -93,6 +96,26 @@ public final class IndexEndpoints {
                 .filter(made -> made.describeUnfinished().isPresent())
                 .ifPresent(made -> reply.put(WriteRequests.RESTORE_KEY, RestoreClaim.keyOf(made)));
         return Reply.of(200, reply);
+    }
+
+    /** Names the first of some sources whose dates depend on whether it was written below wire level 8. The index need not exist. */
+    private static Reply compareDates(Request request) {
+        ObjectNode body = request.json();
+        Json.allowOnly(body, "a comparison of dates", "mappings", "sources");
+        ObjectNode definition = Json.object().set("mappings", Json.asObject(body.path("mappings"), "mappings"));
+        var dates = new RereadDates(IndexDefinition.of(request.segment("index"), List.of(), definition)
+                .mapping());
+        List<String> sources = Json.texts(body.path("sources"), "sources");
+        for (int place = 0; place < sources.size(); place++) {
+            request.client().requirePresent();
+            Optional<String> field = dates.firstThatMoves(sources.get(place).getBytes(StandardCharsets.UTF_8));
+            if (field.isPresent()) {
+                return Reply.of(
+                        200,
+                        Json.object().put("same", false).put("source", place).put("field", field.get()));
+            }
+        }
+        return Reply.of(200, Json.object().put("same", true));
     }
 
     private Reply describe(Request request, String... parts) {

@@ -6,6 +6,7 @@ import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.expr.value.Letters;
 import io.cutline.core.expr.value.Regex;
 import io.cutline.metadata.IndexSettings;
 import io.cutline.metadata.Repository;
@@ -29,7 +30,7 @@ final class SnapshotRequests {
     private static final String ALIASES = "include_aliases";
     private static final String INDEX_SETTINGS = "index_settings";
 
-    /** It only allows less than the whole, so it can be passed over. */
+    /** It allows less than the whole. A snapshot is whole all the same. */
     private static final String PARTIAL = "partial";
 
     private static final int MAX_NAMES = 1024;
@@ -109,7 +110,8 @@ final class SnapshotRequests {
                 renaming(body, "rename_"),
                 Optional.of(renaming(body, "rename_alias_")).filter(_ -> flag(body, ALIASES, true)),
                 settings(body.path(INDEX_SETTINGS)),
-                flag(body, GLOBAL, false));
+                flag(body, GLOBAL, false),
+                flag(body, PARTIAL, false));
     }
 
     private static IndexChoice indices(ObjectNode body) {
@@ -146,7 +148,7 @@ final class SnapshotRequests {
             throw ErrorCode.BAD_REQUEST.error(
                     both, " go together, and are strings of at most ", MAX_PATTERN_LENGTH, " characters");
         }
-        Regex.compile(Json.text(pattern), false, bytes -> {
+        Regex.compile(Json.text(pattern), Letters.ASCII, false, bytes -> {
             if (bytes > MAX_PATTERN_BYTES) {
                 throw ErrorCode.BAD_REQUEST.error("[", prefix, "pattern] repeats too much");
             }

@@ -174,7 +174,9 @@ final class Comparisons {
             throw ErrorCode.BAD_REQUEST.error(
                     "only a keyword can be matched by a pattern, and [", field.name(), "] is none");
         }
-        return field.anyValue(value -> Sql.of(anyCase ? "? ILIKE ?" : "? LIKE ?", value, Sql.text(pattern)));
+        // OpenSearch ignores the case of ASCII letters only.
+        return field.anyValue(
+                value -> Sql.of(anyCase ? "(?) COLLATE \"C\" ILIKE ?" : "? LIKE ?", value, Sql.text(pattern)));
     }
 
     private record Bound(String text, boolean lower, boolean inclusive) {

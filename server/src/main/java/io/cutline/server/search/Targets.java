@@ -16,6 +16,7 @@ import io.cutline.metadata.MetadataView;
 import io.cutline.metadata.NamedCut;
 import io.cutline.plan.algebra.Lists;
 import io.cutline.server.rest.HiddenNames;
+import io.cutline.server.rest.UnheededOptions;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -96,6 +97,7 @@ public final class Targets {
         }
         List<IndexInfo> selected = List.copyOf(found.values());
         HiddenNames.requireNoneMatched(names, selected, state);
+        UnheededOptions.requireNoneFor(selected, state);
         return selected;
     }
 

@@ -72,7 +72,7 @@ final class DateFormats {
     }
 
     private DateFormats(DateTimeFormatter only) {
-        add(only);
+        add(new DateReader(only));
     }
 
     private void add(String name, DateTimeFormatter iso) {
@@ -80,13 +80,19 @@ final class DateFormats {
             case "epoch_millis" -> formats.add(text -> sinceEpoch(text, 3));
             case "epoch_second" -> formats.add(text -> sinceEpoch(text, 6));
             case "date_optional_time", "date_optional_time_nanos", "iso8601", "rfc3339_lenient" -> {
-                add(iso);
+                add(new DateReader(iso));
                 DateTimeFormatter withoutDay = pattern("uuuu[-M]");
                 readers.add(new DateReader(withoutDay));
                 formats.add(
                         text -> WITHOUT_DAY.matcher(text).matches() ? DateParts.instant(withoutDay.parse(text)) : null);
             }
-            default -> add(ISO_NAMES.matcher(name).matches() ? iso : pattern(NAMED_PATTERNS.getOrDefault(name, name)));
+            default -> {
+                String pattern = NAMED_PATTERNS.getOrDefault(name, name);
+                add(
+                        ISO_NAMES.matcher(name).matches()
+                                ? new DateReader(iso)
+                                : new DateReader(pattern(pattern), new ZoneNameParser(pattern, DateFormats::pattern)));
+            }
         }
     }
 
@@ -95,9 +101,9 @@ final class DateFormats {
         return readers;
     }
 
-    private void add(DateTimeFormatter formatter) {
-        readers.add(new DateReader(formatter));
-        formats.add(readers.getLast()::read);
+    private void add(DateReader reader) {
+        readers.add(reader);
+        formats.add(reader::read);
     }
 
     /** A point or a comma may come before the fraction, and the zone may have a name. */

@@ -38,6 +38,11 @@ final class DateParts {
 
     /** Null if some part would be dropped, such as minutes without an hour. Throws DateTimeException if there is no year. */
     static Instant instant(TemporalAccessor parts) {
+        return instant(parts, false);
+    }
+
+    /** @param meansLater of two equal times in a region, by the rules of earlier builds */
+    static Instant instant(TemporalAccessor parts, boolean meansLater) {
         ZoneId named = Objects.requireNonNullElse(parts.query(TemporalQueries.zone()), ZoneOffset.UTC);
         if (!ZoneEdition.named(named).equals(named)) {
             return null;
@@ -48,20 +53,20 @@ final class DateParts {
                 && !(named instanceof ZoneOffset)
                 && !(parts.isSupported(ChronoField.INSTANT_SECONDS) && parts.isSupported(ChronoField.OFFSET_SECONDS));
         return wentByTheJdk
-                ? PinnedZones.currentRulesOf(named)
-                        .map(pinned -> byRules(pinned, named, parts).orElse(instant))
+                ? byRules(PinnedZones.currentRulesOf(named).orElseGet(named::getRules), parts, meansLater)
                         .orElse(instant)
                 : instant;
     }
 
-    /** Empty if the JDK's rules give that local time the same offsets. The format may then have chosen between two, by the zone's name. */
-    private static Optional<Instant> byRules(ZoneRules pinned, ZoneId region, TemporalAccessor parts) {
-        ZoneRules own = region.getRules();
+    private static Optional<Instant> byRules(ZoneRules rules, TemporalAccessor parts, boolean meansLater) {
         return Optional.ofNullable(instantIn(ZoneOffset.UTC, parts))
                 .map(time -> LocalDateTime.ofInstant(time, ZoneOffset.UTC))
-                .filter(time -> !pinned.getValidOffsets(time).equals(own.getValidOffsets(time))
-                        || !pinned.getOffset(time).equals(own.getOffset(time)))
-                .map(time -> time.toInstant(pinned.getOffset(time)));
+                .map(time -> {
+                    List<ZoneOffset> offsets = rules.getValidOffsets(time);
+                    boolean takesLater =
+                            meansLater && offsets.size() > 1 && parts.isSupported(ChronoField.INSTANT_SECONDS);
+                    return time.toInstant(takesLater ? offsets.getLast() : rules.getOffset(time));
+                });
     }
 
     private static Instant byEdition(ZoneId named, TemporalAccessor parts) {

@@ -2,19 +2,18 @@ package io.cutline.shard.document;
 
 import io.cutline.core.expr.value.ZoneEdition;
 import io.cutline.core.expr.value.Zones;
+import java.text.ParsePosition;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
-import java.time.format.TextStyle;
 import java.time.temporal.ChronoField;
 import java.time.temporal.ChronoUnit;
 import java.time.temporal.TemporalAccessor;
 import java.time.temporal.TemporalQueries;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.MatchResult;
@@ -28,7 +27,7 @@ final class DateReader {
     /** Each is in wide use for several offsets. */
     private static final Set<String> AMBIGUOUS = Set.of("AST", "CST", "IST");
 
-    /** Windows gives these names to other regions than the JDK does. */
+    /** Windows gives these names to other regions than {@link ZoneNames} does. */
     private static final Pattern OF_TWO_REGIONS = Pattern.compile("(Arabian|Samoa) Standard Time");
 
     /** Windows calls a region so in its summer too. It has other names for those of Australia. */
@@ -38,26 +37,42 @@ final class DateReader {
     /** SQL lacks these, and only one place uses each. */
     private static final Set<String> OF_ONE_PLACE = Set.of("CAT", "MSK", "SGT", "WEST", "WIB", "WIT", "WITA");
 
-    /** For the names of their summer times, the JDK gives a region that has none. */
+    /** For the names of their summer times, {@link ZoneNames} gives a region that has none. */
     private static final List<ZoneId> NEVER_GUESSED = List.of(ZoneId.of("Europe/London"), ZoneId.of("Europe/Dublin"));
 
     private final DateTimeFormatter formatter;
+    private final ZoneNameParser names;
     private final boolean readsZoneNames;
 
     DateReader(DateTimeFormatter formatter) {
+        this(formatter, new ZoneNameParser(formatter));
+    }
+
+    DateReader(DateTimeFormatter formatter, ZoneNameParser names) {
         this.formatter = formatter;
+        this.names = names;
         readsZoneNames = formatter.toString().contains("ZoneText(");
     }
 
+    /** For printing, and for a text that has no zone. */
     DateTimeFormatter formatter() {
         return formatter;
     }
 
+    /** What the text says and no more, or empty if it is not of its form. */
+    Optional<TemporalAccessor> given(String text) {
+        String respelled = names.respell(text).text();
+        ParsePosition position = new ParsePosition(0);
+        return Optional.ofNullable(names.parser().parseUnresolved(respelled, position))
+                .filter(_ -> position.getIndex() == respelled.length());
+    }
+
     /** Gives null, or throws, if the text is not of its form or is ambiguous. */
     Instant read(String text) {
-        TemporalAccessor parts = formatter.parse(text);
+        ZoneNameParser.Respelled respelled = names.respell(text);
+        TemporalAccessor parts = names.parser().parse(respelled.text());
         if (ZoneEdition.current() == ZoneEdition.JDK) {
-            return DateParts.instant(parts);
+            return DateParts.instant(parts, respelled.meansLater());
         }
         boolean hasTime = parts.query(TemporalQueries.localTime()) != null;
         if (!hasTime && parts.isSupported(ChronoField.HOUR_OF_AMPM)) {
@@ -81,7 +96,7 @@ final class DateReader {
         if (ZoneEdition.current() == ZoneEdition.JDK) {
             return inRegion;
         }
-        TemporalAccessor parts = formatter.parse(text);
+        TemporalAccessor parts = names.parser().parse(names.respell(text).text());
         if (!namesAnOffset(text, sent)) {
             ZoneOffset written = parts.query(TemporalQueries.offset());
             return written == null || written.equals(inRegion.getOffset()) ? inRegion : instant.atZone(written);
@@ -95,11 +110,8 @@ final class DateReader {
         if (!readsZoneNames || guessed instanceof ZoneOffset) {
             return false;
         }
-        Locale locale = formatter.getLocale();
-        return Stream.of(
-                        guessed.getId(),
-                        guessed.getDisplayName(TextStyle.FULL, locale),
-                        guessed.getDisplayName(TextStyle.SHORT, locale))
+
+        return Stream.of(guessed.getId(), ZoneNames.general(guessed, true), ZoneNames.general(guessed, false))
                 .filter(name -> !CAPITALS.matcher(name).matches())
                 .noneMatch(name -> text.contains(name)
                         && Pattern.compile("(?<![A-Za-z])" + Pattern.quote(name))
@@ -107,7 +119,7 @@ final class DateReader {
                                 .find());
     }
 
-    /** @param guessed some region that the JDK has for the name, whose clocks may have gone by another on that day */
+    /** @param guessed some region that has had the name, whose clocks may have gone by another on that day */
     private Instant byName(String text, TemporalAccessor parts, ZoneId guessed) {
         List<String> words =
                 CAPITALS.matcher(text).results().map(MatchResult::group).toList();
@@ -120,8 +132,7 @@ final class DateReader {
         if (fixed.isPresent()) {
             return DateParts.instantIn(fixed.get(), parts);
         }
-        DateTimeFormatter name = DateTimeFormatter.ofPattern(
-                words.stream().anyMatch(OF_ONE_PLACE::contains) ? "z" : "zzzz", formatter.getLocale());
+        boolean isLong = words.stream().noneMatch(OF_ONE_PLACE::contains);
         Instant local = DateParts.instantIn(ZoneOffset.UTC, parts);
         // Out of season a name keeps its offset, unless it may as well mean the region's clocks.
         int mostMonthsBack = ALSO_OF_A_REGION.matcher(text).find() ? 0 : 9;
@@ -129,8 +140,7 @@ final class DateReader {
             LocalDateTime time = LocalDateTime.ofInstant(local, ZoneOffset.UTC).minusMonths(months);
             List<ZoneOffset> soNamed = Stream.concat(Stream.of(guessed), NEVER_GUESSED.stream())
                     .flatMap(region -> ZoneEdition.SHIPPED.of(region).getRules().getValidOffsets(time).stream()
-                            .filter(offset -> text.contains(
-                                    name.format(time.toInstant(offset).atZone(region)))))
+                            .filter(offset -> text.contains(ZoneNames.at(time.toInstant(offset), region, isLong))))
                     .distinct()
                     .toList();
             if (!soNamed.isEmpty()) {

@@ -2,7 +2,6 @@ package io.cutline.shard.document;
 
 import io.cutline.core.expr.value.ZoneEdition;
 import java.math.BigDecimal;
-import java.text.ParsePosition;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.OffsetDateTime;
@@ -46,9 +45,8 @@ public final class DateText {
     public Optional<Instant> parse(String text, boolean roundUp) {
         return formats.parse(text).map(inUtc -> {
             for (DateReader reader : formats.readers()) {
-                ParsePosition position = new ParsePosition(0);
-                TemporalAccessor given = reader.formatter().parseUnresolved(text, position);
-                if (given != null && position.getIndex() == text.length() && reads(reader, text, inUtc)) {
+                TemporalAccessor given = reader.given(text).orElse(null);
+                if (given != null && reads(reader, text, inUtc)) {
                     ZoneId sent = given.query(TemporalQueries.zone());
                     ZonedDateTime time = sent != null
                             ? reader.inItsZone(text, sent, inUtc)

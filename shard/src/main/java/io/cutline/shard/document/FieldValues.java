@@ -8,6 +8,7 @@ import io.cutline.core.data.FieldOption;
 import io.cutline.core.data.FieldType;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.data.Type;
+import io.cutline.core.expr.value.PinnedZones;
 import io.cutline.core.expr.value.ZoneEdition;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -58,14 +59,15 @@ final class FieldValues {
     private final int ignoreAbove;
     private final double scalingFactor;
     private final OptionalInt scale;
+    private final boolean byShippedRules;
     /** Null unless the mapping names some. */
     private final DateFormats formats;
 
     /** The same field with {@code "coerce": true}, which tells a malformed value from one that would only lose something. Or null. */
     private final FieldValues withLoss;
 
-    /** A date's may name a region. Empty if a null is missing. */
-    private final Map<ZoneEdition, Object> nullValues;
+    /** By the shipped rules, if it is a date that names a region. Null if a null is missing. */
+    private final Object nullValue;
 
     FieldValues(Mapping.Field field) {
         this.field = field;
@@ -81,21 +83,14 @@ final class FieldValues {
         formats =
                 field.has(FieldOption.FORMAT) ? new DateFormats(field.options().get(FieldOption.FORMAT)) : null;
         withLoss = ignoresMalformed && coerces && !mayLose ? with(FieldOption.COERCE_WITH_LOSS) : null;
-        nullValues = field.has(FieldOption.NULL_VALUE) ? readNullValues() : Map.of();
+        byShippedRules = RereadDates.goesByShippedRules(field);
+        nullValue = field.has(FieldOption.NULL_VALUE) ? ZoneEdition.SHIPPED.call(this::readNullValue) : null;
     }
 
     private FieldValues with(FieldOption option) {
         Map<FieldOption, String> options = new EnumMap<>(field.options());
         options.put(option, "");
         return new FieldValues(new Mapping.Field(field.name(), field.type(), options));
-    }
-
-    private Map<ZoneEdition, Object> readNullValues() {
-        Map<ZoneEdition, Object> values = new EnumMap<>(ZoneEdition.class);
-        for (ZoneEdition edition : ZoneEdition.values()) {
-            values.computeIfAbsent(edition, _ -> edition.call(this::readNullValue));
-        }
-        return values;
     }
 
     private Object readNullValue() {
@@ -147,8 +142,11 @@ final class FieldValues {
         JsonToken token = json.currentToken();
         if (token == JsonToken.VALUE_NULL
                 || (emptyIsNull && token == JsonToken.VALUE_STRING && json.getTextLength() == 0)) {
-            // They are null while they are being read.
-            return nullValues == null ? null : nullValues.get(ZoneEdition.current());
+            // It is null while it is being read. An earlier row's goes by its own shard's rules, and many shards share
+            // this.
+            boolean goesByShard =
+                    nullValue != null && ZoneEdition.current() == ZoneEdition.JDK && RereadDates.holdsDates(field);
+            return goesByShard ? readNullValue() : nullValue;
         }
         if (token == JsonToken.START_ARRAY) {
             throw foundArray();
@@ -220,7 +218,7 @@ final class FieldValues {
             }
             default -> {}
         }
-        return into.kind(position) != Cells.NONE || (nullValues.isEmpty() && Scalars.spells(json, from, to, "null"));
+        return into.kind(position) != Cells.NONE || (nullValue == null && Scalars.spells(json, from, to, "null"));
     }
 
     private static boolean needsAll64Bits(JsonParser json) throws IOException {
@@ -413,8 +411,10 @@ final class FieldValues {
         }
         DateFormats usual = coerces ? DateFormats.DEFAULT : DateFormats.ISO;
         DateFormats own = formats == null ? usual : formats;
-        Instant instant = own.parse(text)
-                .or(() -> isNew ? Optional.empty() : ZoneEdition.JDK.call(() -> own.parse(text)))
+        Instant instant = (byShippedRules ? PinnedZones.SHIPPED.call(() -> own.parse(text)) : own.parse(text))
+                .or(() -> isNew
+                        ? Optional.empty()
+                        : PinnedZones.SHIPPED.call(() -> ZoneEdition.JDK.call(() -> own.parse(text))))
                 .orElseThrow(() -> refusal(
                         formats == null
                                 ? "not an ISO 8601 date"

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.apache.lucene.index.DocValuesType;
@@ -44,6 +45,7 @@ public final class MappingHistory {
      * @param columns one string for all the shards of an index
      * @param fitting the {@link FittingFields}
      * @param pinnedZones as {@link PinnedZones} encodes them
+     * @param datesAgreeFrom as {@link MappingHistory#datesAgreeFrom}
      */
     public record Encoded(
             String columns,
@@ -51,11 +53,11 @@ public final class MappingHistory {
             long shippedZonesFrom,
             String fitting,
             Optional<String> pinnedZones,
-            boolean hasCheckedDates) {
-        public static final Encoded EMPTY = new Encoded("", "");
+            long datesAgreeFrom) {
+        public static final Encoded EMPTY = new Encoded("", "", NOT_YET, "", Optional.empty(), 0);
 
         public Encoded(String columns, String fromSeqNos) {
-            this(columns, fromSeqNos, NOT_YET, "", Optional.empty(), false);
+            this(columns, fromSeqNos, NOT_YET, "", Optional.empty(), NOT_YET);
         }
     }
 
@@ -82,7 +84,11 @@ public final class MappingHistory {
     private volatile Parsed parsed;
     private volatile long shippedZonesFrom = NOT_YET;
     private volatile Optional<PinnedZones> pinnedZones = Optional.empty();
-    private volatile boolean hasCheckedDates;
+    private volatile long datesAgreeFrom = NOT_YET;
+
+    /** The same for single columns, as {@link io.cutline.shard.store.EarlierDates} reads them again. */
+    private final Map<Column, Long> agreeingFrom = new ConcurrentHashMap<>();
+
     private volatile Mapping mapping = Mapping.EMPTY;
     private volatile boolean hasMapping;
 
@@ -103,7 +109,7 @@ public final class MappingHistory {
         history.parsed = new Parsed(columns, fromSeqNos, FittingFields.decode(columns, fromSeqNos, encoded.fitting()));
         history.shippedZonesFrom = encoded.shippedZonesFrom();
         history.pinnedZones = encoded.pinnedZones().map(PinnedZones::decode);
-        history.hasCheckedDates = encoded.hasCheckedDates();
+        history.datesAgreeFrom = encoded.datesAgreeFrom();
         return history;
     }
 
@@ -186,14 +192,34 @@ public final class MappingHistory {
         return pinnedZones;
     }
 
-    /** Notes that every live row's dates are those of the {@link #pinnedZones}. */
-    public void noteCheckedDates() {
-        assert pinnedZones.isPresent();
-        hasCheckedDates = true;
+    /**
+     * A number from which no reader sees a date that some JDK's rules or names gave to this replica alone. It is 0 in a shard whose rows this
+     * build has read by rules that all replicas have, and {@link #NOT_YET} in any other until its dates have been compared.
+     */
+    public long datesAgreeFrom() {
+        return datesAgreeFrom;
     }
 
-    public boolean hasCheckedDates() {
-        return hasCheckedDates;
+    public void noteDatesAgreeFrom(long seqNo) {
+        assert pinnedZones.isPresent();
+        datesAgreeFrom = seqNo;
+    }
+
+    /** Before rows are added that go by this JDK's rules. */
+    public void doubtDates() {
+        datesAgreeFrom = NOT_YET;
+        agreeingFrom.clear();
+    }
+
+    public boolean agreesAt(Column reread, long seqNo) {
+        return agreeingFrom.getOrDefault(reread, NOT_YET) <= seqNo;
+    }
+
+    /** Rows that come after the last of an earlier edition agree by themselves, so a reader that has those speaks for all later ones. */
+    public void noteAgreeing(Column reread, long seqNo, long maxSeqNo) {
+        if (Math.min(shippedZonesFrom - 1, maxSeqNo) <= seqNo) {
+            agreeingFrom.merge(reread, seqNo, Math::min);
+        }
     }
 
     public RowZones zonesAt(long seqNo) {
@@ -226,6 +252,6 @@ public final class MappingHistory {
                 shippedZonesFrom <= maxSeqNo + 1 ? shippedZonesFrom : NOT_YET,
                 now.fitting().encode(maxSeqNo),
                 pinnedZones.map(PinnedZones::encoded),
-                hasCheckedDates);
+                datesAgreeFrom <= Math.max(0, maxSeqNo) ? datesAgreeFrom : NOT_YET);
     }
 }

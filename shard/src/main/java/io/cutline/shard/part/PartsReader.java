@@ -65,6 +65,15 @@ public final class PartsReader implements ShardReader {
         return Optional.empty();
     }
 
+    /** Empty if it has no rows. */
+    public Optional<MappingHistory> history() {
+        return parts().stream().findFirst().map(part -> part.history);
+    }
+
+    public long newestSeqNo() {
+        return source.maxSeqNo();
+    }
+
     @Override
     public int shard() {
         return source.settings().shard();

@@ -57,7 +57,7 @@ record CommitData(
                                 .filter(rules -> !rules.equals(UNPINNED))
                                 // Shards with equal rules share them.
                                 .map(String::intern),
-                        Boolean.parseBoolean(data.get("checked_dates"))),
+                        Long.parseLong(data.getOrDefault("dates_agree_from", Long.toString(MappingHistory.NOT_YET)))),
                 data.getOrDefault("numberings", ""),
                 pinsIn(data));
     }
@@ -93,7 +93,7 @@ record CommitData(
                 Map.entry("shipped_zones_from", Long.toString(mappingHistory.shippedZonesFrom())),
                 Map.entry("fitting_from", mappingHistory.fitting()),
                 Map.entry("pinned_zones", mappingHistory.pinnedZones().orElse(UNPINNED)),
-                Map.entry("checked_dates", Boolean.toString(mappingHistory.hasCheckedDates())),
+                Map.entry("dates_agree_from", Long.toString(mappingHistory.datesAgreeFrom())),
                 Map.entry("parsed_columns", mappingHistory.columns()),
                 Map.entry("parsed_from", mappingHistory.fromSeqNos()));
     }

@@ -3,7 +3,6 @@ package io.cutline.shard.store;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.FieldOption;
-import io.cutline.core.data.FieldType;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.Expr;
@@ -13,13 +12,16 @@ import io.cutline.core.expr.value.PinnedZones;
 import io.cutline.core.wire.WireLevel;
 import io.cutline.shard.Lookup;
 import io.cutline.shard.ScanSpec;
+import io.cutline.shard.Scanner;
 import io.cutline.shard.Shard;
 import io.cutline.shard.ShardReader;
 import io.cutline.shard.ShardStore;
 import io.cutline.shard.Version;
 import io.cutline.shard.Write;
 import io.cutline.shard.WriteResult;
+import io.cutline.shard.document.RereadDates;
 import io.cutline.shard.part.MappingHistory;
+import io.cutline.shard.part.PartsReader;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -31,10 +33,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,10 +45,12 @@ import org.slf4j.LoggerFactory;
  * Makes replicas agree on the dates of rows from below wire level 8, which each read by its own JDK's time zone rules. First one JDK's rules
  * are pinned in the shard's log, and from then on every replica reads sources by those. Then each compares the dates that it serves with
  * that reading, once, and has each document that differs written again. That takes the usual path, so every cache and numbering follows.
- * It works on one shard at a time. See journal/bugs/356-earlier-dates-differ-by-jdk.md.
+ * It works on one shard at a time. An earlier build also guessed an ambiguous date by its JDK, so all its shards are compared.
+ * Until then, and at older cuts, a read {@linkplain #findDoubtful looks for itself}. See journal/bugs/356-earlier-dates-differ-by-jdk.md.
  */
 public final class EarlierDates {
     private static final Logger LOG = LoggerFactory.getLogger(EarlierDates.class);
+    private static final Pattern NAMES_A_ZONE = Pattern.compile("[zvV]");
     private static final int PINS_SINCE = 9;
     private static final int MOST_REWRITES_AT_ONCE = 1000;
     private static final int MOST_BYTES_AT_ONCE = 1 << 20;
@@ -110,9 +115,7 @@ public final class EarlierDates {
     }
 
     private static boolean isUnsettled(LuceneShard shard) {
-        return shard.shippedZonesFrom() > 0
-                && shard.maxSeqNo() >= 0
-                && !shard.history().hasCheckedDates();
+        return shard.maxSeqNo() >= 0 && shard.history().datesAgreeFrom() == MappingHistory.NOT_YET;
     }
 
     private CompletableFuture<?> begin(LuceneShard shard, Work work) {
@@ -137,9 +140,11 @@ public final class EarlierDates {
                     shard, List.of(new Write.PinZones(PinnedZones.ofThisJdk().encoded())));
         }
         try {
-            List<Write> rewrites = rewritesOfDiffering(shard, work.refused);
+            long seqNo = shard.maxSeqNo();
+            List<Write> rewrites = rewritesOfDiffering(shard, seqNo, work.refused);
             if (rewrites.isEmpty()) {
-                shard.commitCheckedDates();
+                // Reads go on looking for a document that could not be written again.
+                shard.commitDatesAgreeFrom(work.refused.isEmpty() ? seqNo : MappingHistory.NOT_YET - 1);
                 return CompletableFuture.completedFuture(null);
             }
             return append(shard, rewrites).thenAccept(results -> note(shard, rewrites, results, work.refused));
@@ -183,15 +188,18 @@ public final class EarlierDates {
     }
 
     /** Each keeps its document's source and version, and fails if that has changed meanwhile. None only if none differs. */
-    private List<Write> rewritesOfDiffering(LuceneShard shard, Set<String> refused) throws IOException {
-        if (!(shard.openReader(shard.maxSeqNo()) instanceof Shard.Opened.Ready(ShardReader reader))) {
+    private List<Write> rewritesOfDiffering(LuceneShard shard, long seqNo, Set<String> refused) throws IOException {
+        if (!(shard.openReader(seqNo) instanceof Shard.Opened.Ready(ShardReader reader))) {
             throw new IOException("it cannot be read now");
         }
         Set<String> ids = new LinkedHashSet<>();
         try (reader) {
             for (Mapping.Field field : shard.history().mapping().fields()) {
-                if (field.type().sqlType() == FieldType.DATE.sqlType()) {
-                    store.scanner(shard.settings().index(), idsThatDiffer(field))
+                if (RereadDates.holdsDates(field)) {
+                    store.scanner(
+                                    shard.settings().index(),
+                                    idsThatDiffer(
+                                            field, RereadDates.of(field, false).column()))
                             .scan(reader, -1, (rows, _) -> {
                                 for (int row = 0; row < rows.rows() && ids.size() < MOST_REWRITES_AT_ONCE; row++) {
                                     String id = (String) rows.column(0).get(row);
@@ -225,13 +233,41 @@ public final class EarlierDates {
         return rewrites;
     }
 
-    private static ScanSpec idsThatDiffer(Mapping.Field field) {
-        // An option that means nothing to a date makes a column that no row has stored and no cache has, so it is read
-        // from the sources.
-        Map<FieldOption, String> options = new TreeMap<>(field.options());
-        options.put(FieldOption.IGNORE_ABOVE, Integer.toString(Integer.MAX_VALUE));
+    /** As {@link ShardStore#findDoubtfulDate}. Before any rules are pinned, only the shipped ones are the same on all replicas. */
+    static Optional<String> findDoubtful(PartsReader reader, Column column, Function<ScanSpec, Scanner> scanners) {
+        MappingHistory history = reader.history().orElse(null);
+        if (history == null || history.datesAgreeFrom() <= reader.seqNo()) {
+            return Optional.empty();
+        }
+        Mapping.Field field = Mapping.Field.of(column);
+        Column reread = RereadDates.of(field, history.pinnedZones().isEmpty()).column();
+        if ((history.shippedZonesFrom() == 0 && !mayHaveBeenGuessed(field))
+                || history.agreesAt(reread, reader.seqNo())) {
+            return Optional.empty();
+        }
+        List<String> ids = new ArrayList<>();
+        scanners.apply(idsThatDiffer(field, reread)).scan(reader, -1, (rows, _) -> {
+            if (rows.rows() > 0) {
+                ids.add((String) rows.column(0).get(0));
+            }
+            return ids.isEmpty();
+        });
+        if (ids.isEmpty()) {
+            history.noteAgreeing(reread, reader.seqNo(), reader.newestSeqNo());
+        }
+        return ids.stream().findFirst();
+    }
+
+    /** To look at every other field too would hold up the first queries after each upgrade. */
+    private static boolean mayHaveBeenGuessed(Mapping.Field field) {
+        return field.has(FieldOption.NULL_VALUE)
+                || NAMES_A_ZONE
+                        .matcher(field.options().getOrDefault(FieldOption.FORMAT, ""))
+                        .find();
+    }
+
+    private static ScanSpec idsThatDiffer(Mapping.Field field, Column reread) {
         Column served = field.column();
-        Column reread = new Mapping.Field(field.name(), field.type(), options).column();
         Expr areEqual = Exprs.call(
                 Op.NOT_DISTINCT, Type.BOOLEAN, new Expr.Ref(1, served.type()), new Expr.Ref(2, reread.type()));
         return new ScanSpec(

@@ -208,8 +208,8 @@ public final class LuceneShard implements Shard, LiveShard {
         return writer.history();
     }
 
-    void commitCheckedDates() throws IOException {
-        history().noteCheckedDates();
+    void commitDatesAgreeFrom(long seqNo) throws IOException {
+        history().noteDatesAgreeFrom(seqNo);
         orFail(upkeep::commitEvenIfUnchanged);
     }
 

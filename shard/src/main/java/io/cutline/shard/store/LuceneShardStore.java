@@ -12,6 +12,7 @@ import io.cutline.shard.ProjectionMode;
 import io.cutline.shard.ScanSpec;
 import io.cutline.shard.Scanner;
 import io.cutline.shard.Shard;
+import io.cutline.shard.ShardReader;
 import io.cutline.shard.ShardStore;
 import io.cutline.shard.codec.CodeTables;
 import io.cutline.shard.column.ColumnCache;
@@ -19,6 +20,7 @@ import io.cutline.shard.join.JoinIndices;
 import io.cutline.shard.memory.ReadAhead;
 import io.cutline.shard.numbering.EpochFiles;
 import io.cutline.shard.numbering.LocalNumberings;
+import io.cutline.shard.part.PartsReader;
 import io.cutline.shard.scan.ColumnScanner;
 import io.cutline.shard.scan.ElementScanner;
 import io.cutline.shard.scan.PinnedScanner;
@@ -26,6 +28,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
@@ -161,6 +164,12 @@ public final class LuceneShardStore implements ShardStore {
     public Scanner pinnedScanner(UUID index, ScanSpec spec) {
         ColumnCache cache = workshop.pinnedReads().cache();
         return scannerOfTable(index, spec, each -> new PinnedScanner(each, column -> cache.field(index, column)));
+    }
+
+    @Override
+    public Optional<String> findDoubtfulDate(UUID index, ShardReader reader, boolean isPinned, Column field) {
+        return EarlierDates.findDoubtful(
+                (PartsReader) reader, field, spec -> isPinned ? pinnedScanner(index, spec) : scanner(index, spec));
     }
 
     private Scanner scannerOfTable(UUID index, ScanSpec spec, Function<ScanSpec, Scanner> ofParts) {

@@ -117,6 +117,10 @@ final class ShardState {
             }
         }
         RowZones zones = history.zonesAt(progress.maxSeqNo() + 1);
+        if (zones.goByThisJdk()
+                && writes.stream().anyMatch(write -> !write.sources().isEmpty())) {
+            history.doubtDates();
+        }
         EntryApplier applier = new EntryApplier(view, parser, zones, progress, stamp, turn, reads);
         long wideBefore = view.openMemtable().wideBytes();
         List<WriteResult> results = new ArrayList<>(writes.size());

@@ -12,12 +12,16 @@ import io.cutline.core.expr.value.ZoneEdition;
 import io.cutline.shard.Lookup;
 import io.cutline.shard.ScanSpec;
 import io.cutline.shard.Shard;
+import io.cutline.shard.ShardReader;
 import io.cutline.shard.Write;
 import io.cutline.shard.WriteResult;
+import io.cutline.shard.document.DocumentParser;
+import io.cutline.shard.part.RowZones;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -105,6 +109,46 @@ class EarlierDatesTest {
 
         assertThat(rows(0, LATE)).containsExactly(List.of("late", IN_LAGOS));
         assertThat(rows(1, LATE)).containsExactly(List.of("late", IN_LAGOS));
+    }
+
+    @Test
+    void aDateOnWhichReplicasDifferIsInDoubtUntilItIsWrittenAgainAndAtOlderCuts() throws IOException {
+        open();
+        writeEarlier(create("fixed", "{'at': '2024-07-01T10:00Z'}"), create("paris", "{'at': " + PARIS + "}"));
+        assertThat(doubtful(0, 1)).isEmpty();
+        assertThat(doubtful(1, 0)).isEmpty();
+        assertThat(doubtful(1, 1)).contains("paris");
+        replicas.get(1).shard.lease("test", 1, Duration.ofHours(1));
+        pass(20);
+        assertThat(doubtful(1, 2)).isEmpty();
+        assertThat(doubtful(1, 1)).contains("paris");
+    }
+
+    private Optional<String> doubtful(int replica, long seqNo) {
+        OneShard one = replicas.get(replica);
+        try (ShardReader reader = ((Shard.Opened.Ready) one.shard.openReader(seqNo)).reader()) {
+            return one.store.findDoubtfulDate(
+                    ((LuceneShard) one.shard).settings().index(), reader, false, AT.column());
+        }
+    }
+
+    @Test
+    void aNullValueGoesByThePinOfItsOwnShard() {
+        var parser = DocumentParser.readerOf(new Mapping.Field(
+                        "at",
+                        FieldType.DATE,
+                        Map.of(FieldOption.COERCE, "", FieldOption.NULL_VALUE, PARIS.replace('\'', '"')))
+                .column());
+        assertThat(new RowZones(ZoneEdition.JDK, Optional.of(OTHER_JDK)).call(() -> parser.apply(json("{'at': null}"))))
+                .isEqualTo(IN_LAGOS);
+        assertThat(parser.apply(json("{'at': null}"))).isEqualTo(IN_PARIS);
+    }
+
+    @Test
+    void anAmbiguousCopyGoesByNoJdk() {
+        var parser = DocumentParser.readerOf(AT.column());
+        byte[] twice = json("{'at': '2024-10-27T02:30[Europe/Paris]'}");
+        assertThat(OTHER_JDK.call(() -> parser.apply(twice))).isEqualTo(micros("2024-10-27T00:30:00Z"));
     }
 
     @Test

@@ -71,7 +71,12 @@ record Sweep(
             Set<String> blobs, Map<String, Long> garbage, Set<UUID> listed, Set<UUID> deleted) throws IOException {
         // After the snapshots, since a note is written before its snapshot goes.
         ImmutableListMultimap<UUID, DeletionNote> notes = Multimaps.index(archive.deletionNotes(), DeletionNote::id);
-        archive.each(Sets.difference(ownersOf(blobs), Sets.union(listed, deleted)), gone -> {
+        // The list of files may lack the whole folder of one that is in its day.
+        Set<UUID> noted = notes.values().stream()
+                .filter(note -> note.name().isPresent() && !isOver(note))
+                .map(DeletionNote::id)
+                .collect(Collectors.toSet());
+        archive.each(Sets.difference(Sets.union(ownersOf(blobs), noted), Sets.union(listed, deleted)), gone -> {
             spareIfKept(gone, notes.get(gone), blobs, garbage.keySet());
             return gone;
         });
@@ -121,11 +126,11 @@ record Sweep(
         }
         if (ofClients.isEmpty()) {
             if (notes.stream().noneMatch(note -> note.isDue(nowMillis))) {
-                spareWhatCanBeRead(gone, blobs, garbage);
+                spareWhatCanBeRead(gone, Optional.empty(), blobs, garbage);
             }
         } else if (ofClients.stream().noneMatch(this::isOver) || hasHead(ofClients.getFirst())) {
             try {
-                spareWhatCanBeRead(gone, blobs, garbage);
+                spareWhatCanBeRead(gone, Optional.of(ofClients.getFirst()), blobs, garbage);
             } catch (TooNew _) {
                 spareFolderOf(gone, garbage);
             }
@@ -137,8 +142,9 @@ record Sweep(
         return store.read(note.snapshot().orElseThrow().key(), _ -> true).isPresent();
     }
 
-    /** One that has no end or is damaged keeps only its own files, since deleting it must let the sweep go on. */
-    private void spareWhatCanBeRead(UUID gone, Set<String> blobs, Set<String> garbage) throws IOException {
+    /** One that is damaged keeps only its own files, since deleting it must let the sweep go on. */
+    private void spareWhatCanBeRead(UUID gone, Optional<DeletionNote> ofClient, Set<String> blobs, Set<String> garbage)
+            throws IOException {
         try {
             spare(gone, archive.ended(gone).orElseThrow(() -> new Damaged.Missing(endedKeyOf(gone))), garbage);
         } catch (Damaged e) {
@@ -146,6 +152,26 @@ record Sweep(
                 throw new Damaged("no file is freed, since " + missing.key + " is listed, and not found. Try again");
             }
             spareFolderOf(gone, garbage);
+            if (e instanceof Damaged.Missing && ofClient.isPresent()) {
+                spareBases(ofClient.get(), garbage);
+            }
+        }
+    }
+
+    /** What seems to be missing may only have been overlooked, so all that the snapshot may have borrowed stays. */
+    private void spareBases(DeletionNote note, Set<String> garbage) throws IOException {
+        try {
+            for (Piece base : archive.head(note).map(Archive.Head::bases).orElse(List.of())) {
+                spare(base, garbage);
+            }
+        } catch (Damaged e) {
+            if (!(e instanceof Damaged.Missing)) {
+                return;
+            }
+
+            throw new Damaged(
+                    "no file is freed, since the deleted %s has no end or no manifest, and %s. Try again, or give it up by _cleanup?purge"
+                            .formatted(note.snapshot().orElseThrow(), e.getMessage()));
         }
     }
 

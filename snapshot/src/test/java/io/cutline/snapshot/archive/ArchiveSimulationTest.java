@@ -235,7 +235,7 @@ class ArchiveSimulationTest {
         assertThat(finishedByAnother).contains(true);
     }
 
-    /** Of any blob: the store says throughout a sweep that it is missing, to reads or to lists. */
+    /** Of any blob: the store says throughout a sweep that it is missing, to reads, to lists or to both. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void noFalseWordThatABlobIsMissingHarmsASnapshot(boolean isDeleted) throws IOException {
@@ -272,7 +272,8 @@ class ArchiveSimulationTest {
     private record Hiding(BlobStore store, String hidden, From from) implements BlobStore {
         enum From {
             READS,
-            LISTS
+            LISTS,
+            BOTH
         }
 
         @Override
@@ -282,7 +283,7 @@ class ArchiveSimulationTest {
 
         @Override
         public <T> Optional<T> read(String key, IOFunction<InputStream, T> reader) throws IOException {
-            return from == From.READS && key.equals(hidden) ? Optional.empty() : store.read(key, reader);
+            return from != From.LISTS && key.equals(hidden) ? Optional.empty() : store.read(key, reader);
         }
 
         @Override

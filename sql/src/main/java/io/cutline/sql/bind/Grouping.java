@@ -208,6 +208,9 @@ final class Grouping {
 
     /** Fails if the value reads a column that varies within a group. */
     Expr overGroups(Expr value, int at) {
+        if (hasSets) {
+            requirePlainKeys(value);
+        }
         Expr grouped = replaceKeys(value, new HashMap<>());
         BitSet read = workspace.reads(List.of(grouped));
         names.tables().forEach((table, fields) -> {
@@ -222,6 +225,33 @@ final class Grouping {
             throw ungrouped("a column", at);
         }
         return grouped;
+    }
+
+    /** PostgreSQL takes the conditions of HAVING apart before it looks for keys. */
+    Expr conditionOverGroups(Expr having, int at) {
+        if (hasSets
+                && having instanceof Expr.Call call
+                && call.op() == Op.AND
+                && derivedKeys().contains(call)) {
+            throw SimplifiedKeys.refusal();
+        }
+        return overGroups(having, at);
+    }
+
+    private void requirePlainKeys(Expr value) {
+        List<Expr.Call> derived = derivedKeys();
+        if (!derived.isEmpty()) {
+            new SimplifiedKeys(keys.keySet(), derived, writtenCalls).requireNoneIn(value);
+        }
+    }
+
+    /** The keys that could be computed from other keys. */
+    private List<Expr.Call> derivedKeys() {
+        return keys.keySet().stream()
+                .flatMap(key ->
+                        key instanceof Expr.Call call && !Terms.isConstant(call) ? Stream.of(call) : Stream.empty())
+                .filter(key -> key.args().stream().allMatch(arg -> readsOnlyKeys(replaceKeys(arg, new HashMap<>()))))
+                .toList();
     }
 
     Node aggregate(Node rows) {

@@ -85,7 +85,7 @@ final class SelectBinder {
             }
             Expr kept = select.having() == null
                     ? having
-                    : grouping.overGroups(having, select.having().at());
+                    : grouping.conditionOverGroups(having, select.having().at());
             overRows = value -> grouping.overGroups(value, offsets.getFirst());
             // They may read columns that a group's _id determines, which must be known by now.
             Lists.map(Lists.concat(grouping.windows().inputs(), grouping.sets().calls()), overRows);

@@ -242,7 +242,7 @@ final class TermBinder {
                         like.ignoreCase());
             case Term.Case choice -> choice(choice);
             case Term.Cast cast -> cast(cast);
-            case Term.Collated collated -> collated(expr(collated.operand()));
+            case Term.Collated collated -> collated(expr(collated.operand()), collated.isAscii());
             case Term.Call call -> calls.value(call);
             case Term.Array array -> arrays.of(array.items());
             case Term.ArrayOfRows array -> arrays.of(subquery(array.query()));
@@ -344,12 +344,12 @@ final class TermBinder {
         return binder.catalog().cast(new Field("", value, from), cast);
     }
 
-    private static Expr collated(Expr text) {
+    private Expr collated(Expr text, boolean isAscii) {
         if (text.type() != Type.TEXT && text.type() != Type.UNKNOWN) {
             throw ErrorCode.DATATYPE_MISMATCH.error(
                     "collations are not supported by type ", text.type().sqlName());
         }
-        return text;
+        return isAscii ? typing.inAscii(text) : text;
     }
 
     /** Clients ask the catalog about things that Cutline never has, so there it fails only if a row reaches it. */

@@ -30,6 +30,10 @@ final class WrittenCalls {
         return add(Exprs.call(Op.CAST, value.type(), value));
     }
 
+    boolean isWritten(Expr value) {
+        return written.contains(value);
+    }
+
     boolean mayBeKey(Expr operand, Expr.Call parent) {
         return !(operand instanceof Expr.Call call) || written.contains(call) || isPostgresCast(call, parent.op());
     }

@@ -38,7 +38,7 @@ final class QueryParser {
         List<Query.With> with = List.of();
         if (tokens.accept("with")) {
             boolean recursive = tokens.accept("recursive");
-            with = tokens.list(() -> with(recursive));
+            with = tokens.list(() -> with(recursive, namedBefore));
         }
         Body body = unions();
         int at = tokens.at();
@@ -77,8 +77,13 @@ final class QueryParser {
         return subqueries.computeIfAbsent(new Spelling(tokens.takenSince(start)), _ -> query);
     }
 
-    private Query.With with(boolean recursive) {
+    private Query.With with(boolean recursive, int namedBefore) {
         Alias name = alias();
+        if (recursive && tablesNamed.subList(namedBefore, tablesNamed.size()).contains(name.table())) {
+            // It would be taken for an index or an outer query of that name.
+            throw SqlException.unsupported(
+                    "the use of \"" + name.table() + "\" before its place in WITH RECURSIVE", name.at());
+        }
         tokens.expect("as");
         if (!tokens.accept("not", "materialized")) {
             tokens.accept("materialized");

@@ -51,7 +51,7 @@ public sealed interface Term {
     record Cast(Term operand, String type, List<Integer> modifiers, int at) implements Term {}
 
     /** All collations that are taken sort alike. But ORDER BY and GROUP BY must not take the operand for a column of the result. */
-    record Collated(Term operand, int at) implements Term {}
+    record Collated(Term operand, boolean isAscii, int at) implements Term {}
 
     /**
      * A function or an aggregate. The one argument of {@code count(*)} is a {@link Star}.

@@ -31,7 +31,7 @@ final class TermParser {
     private static final Set<String> PATTERN_WORDS = Tokens.words("between in like ilike similar");
     private static final Set<String> QUANTIFIERS = Tokens.words("any some all");
     private static final Set<String> OTHER_TESTS = Tokens.words("normalized nfc nfd nfkc nfkd document");
-    private static final Set<String> BYTEWISE_COLLATIONS = Tokens.words("C POSIX default ucs_basic");
+    private static final Set<String> BYTEWISE_COLLATIONS = Tokens.words("C POSIX default ucs_basic pg_c_utf8");
 
     private final Tokens tokens;
     private final Supplier<Query> subquery;
@@ -265,7 +265,7 @@ final class TermParser {
         if (!BYTEWISE_COLLATIONS.contains(collation)) {
             throw SqlException.unsupported("the collation \"" + collation + '"', at);
         }
-        return new Term.Collated(left, at);
+        return new Term.Collated(left, !collation.equals("default") && !collation.equals("pg_c_utf8"), at);
     }
 
     private static Term not(Term term) {

@@ -6,6 +6,7 @@ import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.data.Type;
+import io.cutline.core.expr.value.Letters;
 import io.cutline.core.memory.MemoryAccount;
 import io.cutline.metadata.ClusterState;
 import io.cutline.metadata.IndexInfo;
@@ -51,6 +52,7 @@ record Compiled(
         Map<String, String> aliases,
         List<SavedView> views,
         boolean usesZone,
+        Letters letters,
         boolean needsPublic,
         boolean readsCatalog,
         Set<String> baseTables,
@@ -86,6 +88,8 @@ record Compiled(
             BaseTables tables,
             boolean rowByRow,
             MemoryAccount memory) {
+        // Taken first, so that a plan which is made as the level rises counts as out of date.
+        Letters letters = Letters.inForce();
         Statement.Read read = (Statement.Read) Parser.parse(tokens);
         int mentioned = tokens.stream()
                 .filter(token -> token.kind() == Token.Kind.PARAMETER)
@@ -128,6 +132,7 @@ record Compiled(
                 bound.aliases(),
                 bound.views(),
                 bound.usesZone(),
+                letters,
                 bound.hasBareIndex() || tokens.stream().anyMatch(token -> token.isIn(READERS_OF_THE_PATH)),
                 bound.readsCatalog(),
                 Set.copyOf(found),
@@ -160,6 +165,7 @@ record Compiled(
         return Lists.map(indices, identity).equals(Lists.map(other.indices, identity))
                 && aliases.equals(other.aliases)
                 && views.equals(other.views)
+                && letters == other.letters
                 && columns.equals(other.columns)
                 && parameterTypes.equals(other.parameterTypes)
                 && settings.equals(other.settings);

@@ -4,6 +4,7 @@ import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.Expr;
+import io.cutline.core.expr.value.Letters;
 import io.cutline.core.expr.value.Zone;
 import io.cutline.core.memory.ChildPool;
 import io.cutline.core.memory.Memory;
@@ -200,7 +201,8 @@ final class Compiler {
     }
 
     private Optional<Compiled> cached(String key, Zone zone, ClusterState state) {
-        Predicate<Compiled> isCurrent = plan -> plan.indicesIn(state).isPresent();
+        Predicate<Compiled> isCurrent = plan ->
+                plan.letters() == Letters.inForce() && plan.indicesIn(state).isPresent();
         return plans.get(key)
                 .filter(isCurrent)
                 .or(() -> plans.get(inZone(key, zone)).filter(isCurrent));

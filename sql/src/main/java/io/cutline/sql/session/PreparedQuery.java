@@ -3,6 +3,7 @@ package io.cutline.sql.session;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.data.Type;
+import io.cutline.core.expr.value.Letters;
 import io.cutline.core.expr.value.Zone;
 import io.cutline.metadata.ClusterState;
 import io.cutline.metadata.IndexInfo;
@@ -107,6 +108,7 @@ final class PreparedQuery implements Prepared {
         newFields = currentIn == transaction ? NewFields.MAY_BE_IGNORED : NewFields.COUNT;
         currentIn = NO_TRANSACTION;
         if (!current.name().equals(zones.session().name())
+                || planned.compiled().letters() != Letters.inForce()
                 || (described && planned.compiled().readsCatalog())) {
             StatementZones now = new StatementZones(current, zones.ofLiterals());
             adopt(compiler.compile(tokens, parameterTypes(), now, watch));

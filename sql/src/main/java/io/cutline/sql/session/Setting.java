@@ -51,7 +51,7 @@ enum Setting {
     MAX_INDEX_KEYS("max_index_keys", "32", null),
     JIT("jit", "off", Syntax::bool),
     LC_COLLATE("lc_collate", "C", null),
-    LC_CTYPE("lc_ctype", "C", null),
+    LC_CTYPE("lc_ctype", "C.UTF-8", null),
     // What to_char writes for G, D and TM is the same in American English as in C. Its L is not.
     LC_NUMERIC("lc_numeric", "C", Syntax.locale("C|POSIX|en_US")),
     LC_TIME("lc_time", "C", Syntax.locale("C|POSIX|en_US")),

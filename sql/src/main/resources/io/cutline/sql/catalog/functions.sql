@@ -45,7 +45,7 @@ SELECT CASE WHEN name1 ~ '^\s*("([^"]|"")+"|[^\s".0-9$][^\s".]*)(\s*\.\s*("([^"]
             THEN string_to_array(
                 (SELECT string_agg(CASE WHEN place % 2 = 0 THEN piece
                                         WHEN piece = '' AND place > 1 AND place < cardinality(string_to_array(name1, '"')) THEN '"'
-                                        ELSE translate(lower(piece), E'. \t\n\r', chr(1)) END, '' ORDER BY place)
+                                        ELSE translate(ascii_lower(piece), E'. \t\n\r', chr(1)) END, '' ORDER BY place)
                  FROM string_to_table(name1, '"') WITH ORDINALITY AS pieces (piece, place)), chr(1))
             WHEN name1 IS NOT NULL THEN cutline_private.invalid('string is not a valid identifier') END;
 
@@ -53,7 +53,8 @@ SELECT CASE WHEN name1 ~ '^\s*("([^"]|"")+"|[^\s".0-9$][^\s".]*)(\s*\.\s*("([^"]
 
 -- What is not in quotes is read in lower case. No object's name has a capital.
 FUNCTION object_name(name1) AS
-SELECT CASE WHEN name1 !~ '^([^"]*"[^"]*")*[^"]*"[^"]*[A-Z]' THEN replace(lower(btrim(name1)), '"', '') END;
+SELECT CASE WHEN name1 !~ '^([^"]*"[^"]*")*[^"]*"[^"]*[A-Z]' THEN replace(ascii_lower(btrim(name1)), '"', '') END;
+FUNCTION ascii_lower(name1) AS SELECT translate(name1, 'ABCDEFGHIJKLMNOPQRSTUVWXYZ', 'abcdefghijklmnopqrstuvwxyz');
 FUNCTION is_keyword(name1) AS SELECT name1 = ANY (reserved_words());
 
 -- Only the usual spellings are read. What PostgreSQL has and Cutline lacks is refused, since there it would be found.

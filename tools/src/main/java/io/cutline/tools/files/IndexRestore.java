@@ -12,7 +12,8 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** Creates one index of a backup, fills it, and reads it back. */
-record IndexRestore(Manifest.Index index, BackupFolder folder, Router router, CutReader reader) {
+record IndexRestore(
+        Manifest.Index index, List<Manifest.File> files, BackupFolder folder, Router router, CutReader reader) {
     /**
      * What is mapped before the documents, best first. A field that is mapped after them gives the same answers, but is read from their
      * sources. A backup does not know of every document that is older than a field, and would be refused for it now.
@@ -82,7 +83,7 @@ record IndexRestore(Manifest.Index index, BackupFolder folder, Router router, Cu
         var tombstones = new SavedTombstones(index, folder, backup.cut());
         var bar = new ProgressBar(index.contents().documents());
         long done = 0;
-        List<Manifest.File> files = backup.filesOf(index);
+
         for (int i = 0; i < files.size(); i++) {
             Manifest.File file = files.get(i);
             if (early != Early.NOTHING) {

@@ -3,6 +3,7 @@ package io.cutline.tools.files;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutline.tools.client.Json;
+import io.cutline.tools.client.RestClient;
 import io.cutline.tools.client.Router;
 import io.cutline.tools.util.ProgressBar;
 import java.io.IOException;
@@ -119,19 +120,31 @@ public final class LoadCommand implements Callable<Integer> {
             return 0;
         }
         Gateways nodes = Gateways.ofOneCluster(http, name);
+        try (var turn = new FirstLoadTurn(nodes)) {
+            return loadThrough(nodes, ids, turn);
+        }
+    }
+
+    private int loadThrough(Gateways nodes, Ids ids, FirstLoadTurn turn) throws IOException {
         Optional<RemoteIndex.Description> existing = nodes.throughAny(RemoteIndex::describe);
         DataFile data = reading(() -> open(existing));
         Rehearsal rehearsal;
         if (existing.isEmpty()) {
             Proposal proposal = reading(data::propose);
             rehearsal = rehearse(data, ids, reading(proposal::types), Json.MAPPER.createObjectNode());
-            create(nodes, reading(() -> definition(proposal)));
+            if (!create(nodes, reading(() -> definition(proposal)))) {
+                // The file must be read by the types of the index that is there.
+                return loadThrough(nodes, ids, turn);
+            }
+            if (!append && rehearsal.makesIds() && !turn.takeOfNewIndex()) {
+                requireNoOtherRows(nodes, Json.MAPPER.createObjectNode(), ids, turn);
+            }
         } else {
             existing.get().requireShards(shards);
             Map<String, String> added = reading(() -> columnsToAdd(existing.get(), data));
             rehearsal = rehearse(data, ids, added, existing.get().mappings());
             if (!append && rehearsal.makesIds()) {
-                requireNoOtherRows(nodes, existing.get().mappings(), ids);
+                requireNoOtherRows(nodes, existing.get().mappings(), ids, turn);
             }
             if (!added.isEmpty()) {
                 nodes.throughAny(index -> {
@@ -150,13 +163,19 @@ public final class LoadCommand implements Callable<Integer> {
         return tally.rejected() == 0 ? 0 : 1;
     }
 
-    private void create(Gateways nodes, ObjectNode definition) {
-        nodes.throughAny(index -> {
-            if (index.describe().isEmpty()) {
+    /** False if it has come to exist meanwhile. */
+    private boolean create(Gateways nodes, ObjectNode definition) {
+        return nodes.throughAny(index -> {
+            try {
                 index.create(definition);
-                System.out.println("Created " + name + " as " + definition);
+            } catch (RestClient.Failure refused) {
+                if (index.describe().isPresent()) {
+                    return false;
+                }
+                throw refused;
             }
-            return index.describe().orElseThrow();
+            System.out.println("Created " + name + " as " + definition);
+            return true;
         });
     }
 
@@ -188,7 +207,8 @@ public final class LoadCommand implements Callable<Integer> {
                 new MissingColumns(fields, field -> propose || newFields.areMapped() || options.mayLackColumn(field))));
     }
 
-    private void requireNoOtherRows(Gateways nodes, JsonNode mappings, Ids ids) {
+    private void requireNoOtherRows(Gateways nodes, JsonNode mappings, Ids ids, FirstLoadTurn turn) {
+        turn.takeUnless(() -> nodes.throughAny(index -> OtherRows.hasAnyRow(new Table(index))));
         Optional<String> other = nodes.throughAny(index -> OtherRows.findIn(new Table(index), mappings, ids));
         if (other.isPresent()) {
             String which = idField == null ? "that are not from this very file" : "whose id is not their " + idField;

@@ -29,9 +29,14 @@ record Manifest(
     /** The first at which a restore can have a document read as it was before those. */
     private static final int EARLIER_DOCUMENTS_SINCE = 9;
 
-    /** The least at which a cluster gives that index's documents the values that they had. */
-    int wireLevelFor(Index index) {
-        return filesOf(index).stream().anyMatch(File::isEarlier)
+    /** Whether it does not say which of that index's documents are from below wire level 8, though any may be. */
+    boolean leavesDatesOpen(Index index) {
+        return index.earlierWidths() == null && wireLevel >= SHIPPED_ZONES_SINCE;
+    }
+
+    /** The least at which a cluster gives those documents the values that they had. */
+    int wireLevelFor(List<File> files) {
+        return files.stream().anyMatch(File::isEarlier)
                 ? Math.max(wireLevel, EARLIER_DOCUMENTS_SINCE)
                 : Math.max(wireLevel, SHIPPED_ZONES_SINCE);
     }
@@ -73,5 +78,9 @@ record Manifest(
     record Dates(DateColumns columns, Fingerprint values) {}
 
     /** Of documents. */
-    record File(String name, int width, boolean isEarlier) {}
+    record File(String name, int width, boolean isEarlier) {
+        File asEarlier() {
+            return new File(name, width, true);
+        }
+    }
 }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.cutline.tools.client.RestClient;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /**
  * Looks for documents whose ids were not made as a load makes its own. Any of them may be a row of its file from before an edit, which
@@ -12,17 +13,24 @@ import java.util.Optional;
 final class OtherRows {
     private OtherRows() {}
 
+    static boolean hasAnyRow(Table table) {
+        return looking(() -> first(table, "true")).isPresent();
+    }
+
     /** The id of one. */
     static Optional<String> findIn(Table table, JsonNode mappings, Ids ids) {
+        return looking(() -> switch (ids) {
+            // A load that has been let begin may be run again.
+            case Ids.ByLine(String hash) ->
+                first(table, "_id NOT LIKE '" + hash + "-%'")
+                        .filter(_ -> first(table, "_id LIKE '" + hash + "-%'").isEmpty());
+            case Ids.ByField(String field) -> withAnotherId(table, mappings, field);
+        });
+    }
+
+    private static Optional<String> looking(Supplier<Optional<String>> query) {
         try {
-            return switch (ids) {
-                // A load that has been let begin may be run again.
-                case Ids.ByLine(String hash) ->
-                    first(table, "_id NOT LIKE '" + hash + "-%'")
-                            .filter(_ ->
-                                    first(table, "_id LIKE '" + hash + "-%'").isEmpty());
-                case Ids.ByField(String field) -> withAnotherId(table, mappings, field);
-            };
+            return query.get();
         } catch (RestClient.Failure e) {
             // Such a node answers 503 for ever.
             if (e.mayPass() && !e.getMessage().contains("--no-queries")) {

@@ -19,6 +19,7 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code cutline restore}. */
@@ -29,6 +30,8 @@ import picocli.CommandLine.Parameters;
             "Exits with 1 if they are whole, but an alias, a view or a template could not be restored."
         })
 public final class RestoreCommand implements Callable<Integer> {
+    private static final String BEFORE = "before-level-8";
+    private static final String SINCE = "since-level-8";
     private static final String IN_USE = "that name is in use";
 
     @Parameters(index = "0", paramLabel = "DIR", description = "A folder that backup made.")
@@ -41,6 +44,14 @@ public final class RestoreCommand implements Callable<Integer> {
             showDefaultValue = Visibility.NEVER)
     Set<String> names = new HashSet<>();
 
+    /** It has no default, since either could move dates. See journal/bugs/257-restore-moves-earlier-dates.md. */
+    @Option(
+            names = "--written",
+            paramLabel = "WHEN",
+            showDefaultValue = Visibility.NEVER,
+            description = "before-level-8 or since-level-8: by which rules dates are read, if the backup does not say.")
+    Optional<String> written = Optional.empty();
+
     @Mixin
     NodeOptions options;
 
@@ -49,23 +60,33 @@ public final class RestoreCommand implements Callable<Integer> {
         var folder = new BackupFolder(dir);
         Manifest manifest = folder.verify();
         List<Manifest.Index> indices = chosen(manifest);
+        if (written.isPresent() && !List.of(BEFORE, SINCE).contains(written.get())) {
+            throw new IllegalArgumentException("--written takes " + BEFORE + " or " + SINCE);
+        } else if (written.isPresent() && indices.stream().noneMatch(manifest::leavesDatesOpen)) {
+            throw new IllegalArgumentException(
+                    "--written would have no effect: this backup says when its documents were written");
+        }
         for (Manifest.Index index : indices) {
             var remote = new RemoteIndex(options.node().rest(), index.name());
             int wireLevel = remote.wireLevel();
-            if (wireLevel < manifest.wireLevelFor(index)) {
+            int needed = manifest.wireLevelFor(filesOf(index, manifest));
+            if (wireLevel < needed) {
                 throw new IllegalStateException(
                         "the backup needs wire level %d, and at level %d its documents could mean other values. Run finish-upgrade first"
-                                .formatted(manifest.wireLevelFor(index), wireLevel));
+                                .formatted(needed, wireLevel));
             } else if (remote.describe().isPresent()) {
                 throw new IllegalStateException(index.name() + " exists, so nothing was restored");
             } else if (index.mappings() != null) {
                 SavedMappings.spellOut(index.mappings(), manifest);
             }
+            if (manifest.leavesDatesOpen(index) && written.isEmpty()) {
+                new UnfiledDates(index, remote).requireUnambiguous(manifest, folder);
+            }
         }
         try (CutReader reader = new CutReader(options.node());
                 Router router = new Router(List.of(options.node()))) {
             for (Manifest.Index index : indices) {
-                new IndexRestore(index, folder, router, reader).run(manifest);
+                new IndexRestore(index, filesOf(index, manifest), folder, router, reader).run(manifest);
             }
         }
         boolean isWhole = restoreAliases(indices);
@@ -78,6 +99,13 @@ public final class RestoreCommand implements Callable<Integer> {
             isWhole &= Templates.restore(options.node().rest(), manifest.templates());
         }
         return isWhole ? 0 : 1;
+    }
+
+    private List<Manifest.File> filesOf(Manifest.Index index, Manifest manifest) {
+        List<Manifest.File> files = manifest.filesOf(index);
+        return written.equals(Optional.of(BEFORE))
+                ? files.stream().map(Manifest.File::asEarlier).toList()
+                : files;
     }
 
     /** Last, and each with all its indices at once, so that none ever shows a part. One that is refused costs no other. Gives whether none was. */

@@ -8,8 +8,10 @@ import io.cutline.core.data.SqlArray;
 import io.cutline.core.data.Type;
 import io.cutline.core.data.VectorBuilder;
 import io.cutline.core.expr.Expr;
+import io.cutline.core.expr.LetterMark;
 import io.cutline.core.expr.Op;
 import io.cutline.core.expr.eval.RowFunction.Body;
+import io.cutline.core.expr.value.Letters;
 import io.cutline.core.expr.value.Like;
 import io.cutline.core.expr.value.Needle;
 import io.cutline.core.expr.value.Percentiles;
@@ -207,11 +209,14 @@ final class ArrayFunctions {
         boolean ignoreCase = symbol.endsWith("*");
         return (a, element) -> {
             String pattern = (String) element;
+            Letters letters = LetterMark.lettersOf(Arrays.asList(a.values()));
             a.cover(BYTES_PER_PATTERN_CHAR * pattern.length());
             Effort.spend(a.text(0).length() + STEPS_OF_ANY_PATTERN);
             boolean matches = symbol.contains("~~")
-                    ? Like.compile(pattern, ignoreCase).matches(a.text(0))
-                    : Regex.compile(pattern, ignoreCase, a::coverPrepared).isIn(a.text(0));
+                    ? Like.compile(pattern, ignoreCase ? Optional.of(letters) : Optional.empty())
+                            .matches(a.text(0))
+                    : Regex.compile(pattern, letters, ignoreCase, a::coverPrepared)
+                            .isIn(a.text(0));
             return symbol.startsWith("!") != matches;
         };
     }

@@ -2,11 +2,14 @@ package io.cutline.core.expr.eval;
 
 import io.cutline.core.ErrorCode;
 import io.cutline.core.expr.Expr;
+import io.cutline.core.expr.LetterMark;
 import io.cutline.core.expr.Op;
 import io.cutline.core.expr.eval.RowFunction.Body;
+import io.cutline.core.expr.value.Letters;
 import io.cutline.core.expr.value.Regex;
 import io.cutline.core.expr.value.RegexSearch;
 import io.cutline.core.expr.value.RegexSearch.Matches;
+import java.util.Arrays;
 import java.util.Optional;
 
 /**
@@ -40,9 +43,12 @@ final class RegexFunctions {
     private static Body test(Expr.Call call) {
         boolean ignoreCase = call.op() == Op.IREGEX;
         if (call.arg(1) instanceof Expr.Literal literal && literal.value() instanceof String pattern) {
-            Regex.check(pattern, ignoreCase);
+            Regex.check(pattern);
         }
-        return a -> a.prepared(a.text(1), Regex.class, pattern -> Regex.compile(pattern, ignoreCase, a::coverPrepared))
+        return a -> a.prepared(
+                        a.text(1),
+                        Regex.class,
+                        pattern -> Regex.compile(pattern, letters(a), ignoreCase, a::coverPrepared))
                 .isIn(a.text(0));
     }
 
@@ -51,17 +57,26 @@ final class RegexFunctions {
         return a.prepared(
                         key,
                         RegexSearch.class,
-                        _ -> RegexSearch.compile(a.text(1), flags, mayBeGlobal, a::coverPrepared))
+                        _ -> RegexSearch.compile(a.text(1), letters(a), flags, mayBeGlobal, a::coverPrepared))
                 .in(a.text(0), start, a);
     }
 
+    private static Letters letters(Args a) {
+        return LetterMark.lettersOf(Arrays.asList(a.values()));
+    }
+
+    /** How many arguments the statement gave. */
+    private static int written(Args a) {
+        return a.count() - (letters(a) == Letters.UNICODE ? 1 : 0);
+    }
+
     private static String flags(Args a, int index) {
-        return index < a.count() ? a.text(index) : "";
+        return index < written(a) ? a.text(index) : "";
     }
 
     /** An optional argument, which is as small as it may be when it is left out. */
     private static long number(Args a, int index, long least) {
-        long value = a.wholeOr(index, least);
+        long value = index < written(a) ? a.whole(index) : least;
         if (value < least) {
             throw ErrorCode.BAD_REQUEST.error("invalid value for argument ", index + 1, ": ", value);
         }
@@ -92,9 +107,9 @@ final class RegexFunctions {
 
     /** After the replacement come either the flags, or the start, the number of the match and the flags. */
     private static String replace(Args a) {
-        boolean flagsFirst = a.count() == 4 && a.get(3) instanceof String;
+        boolean flagsFirst = written(a) == 4 && a.get(3) instanceof String;
         String flags = flags(a, flagsFirst ? 3 : 5);
-        long number = a.count() > 4 ? number(a, 4, 0) : flags.contains("g") ? 0 : 1;
+        long number = written(a) > 4 ? number(a, 4, 0) : flags.contains("g") ? 0 : 1;
         return matches(a, flagsFirst ? 1 : number(a, 3, 1), flags, true).replace(number, a.text(2));
     }
 }

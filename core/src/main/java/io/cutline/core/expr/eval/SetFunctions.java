@@ -3,7 +3,9 @@ package io.cutline.core.expr.eval;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Interval;
 import io.cutline.core.data.SqlArray;
+import io.cutline.core.expr.LetterMark;
 import io.cutline.core.expr.Op;
+import io.cutline.core.expr.value.Letters;
 import io.cutline.core.expr.value.Numerics;
 import io.cutline.core.expr.value.RegexSearch;
 import io.cutline.core.expr.value.ValueBudget;
@@ -34,15 +36,17 @@ public final class SetFunctions {
                 matches(
                         (String) args.get(0),
                         (String) args.get(1),
-                        args.size() > 2 ? (String) args.get(2) : "",
+                        args.size() > 2 && args.get(2) instanceof String flags ? flags : "",
+                        LetterMark.lettersOf(args),
                         budget);
             default -> throw new IllegalArgumentException(function + " gives no set");
         };
     }
 
-    private static Iterator<SqlArray> matches(String text, String pattern, String flags, ValueBudget budget) {
+    private static Iterator<SqlArray> matches(
+            String text, String pattern, String flags, Letters letters, ValueBudget budget) {
         AtomicLong patternBytes = new AtomicLong();
-        RegexSearch search = RegexSearch.compile(pattern, flags, true, bytes -> {
+        RegexSearch search = RegexSearch.compile(pattern, letters, flags, true, bytes -> {
             budget.cover(bytes);
             patternBytes.set(bytes);
         });

@@ -2,8 +2,10 @@ package io.cutline.core.expr.eval;
 
 import io.cutline.core.data.ObjectVector;
 import io.cutline.core.expr.Expr;
+import io.cutline.core.expr.LetterMark;
 import io.cutline.core.expr.Op;
 import io.cutline.core.expr.eval.RowFunction.Body;
+import io.cutline.core.expr.value.Letters;
 import io.cutline.core.expr.value.Like;
 import io.cutline.core.expr.value.Strings;
 import io.cutline.core.expr.value.TextFormat;
@@ -27,8 +29,10 @@ final class TextFunctions {
     private TextFunctions() {}
 
     static Optional<Body> find(Expr.Call call) {
+        Letters letters = LetterMark.lettersOf(call);
         Body body = switch (call.op()) {
-            case LIKE, ILIKE -> test(call, pattern -> Like.compile(pattern, call.op() == Op.ILIKE)::matches);
+            case LIKE -> test(call, pattern -> Like.compile(pattern, Optional.empty())::matches);
+            case ILIKE -> test(call, pattern -> Like.compile(pattern, Optional.of(letters))::matches);
             case MATCH -> test(call, TextFunctions::hasAnyWordOf);
             case LIKE_ESCAPE -> a -> Like.withBackslashes(a.text(0), a.text(1));
             case APPEND -> a -> a.text(0) + a.text(1);
@@ -36,9 +40,9 @@ final class TextFunctions {
             case CONCAT_WS -> a -> a.get(0) == null ? null : join(a.text(0), call, a, 1);
             case LENGTH -> a -> Strings.length(a.text(0));
             case OCTET_LENGTH -> a -> (long) a.text(0).getBytes(StandardCharsets.UTF_8).length;
-            case LOWER -> a -> Strings.lower(a.text(0));
-            case UPPER -> a -> Strings.upper(a.text(0));
-            case INITCAP -> a -> Strings.initcap(a.text(0));
+            case LOWER -> a -> letters.lower(a.text(0));
+            case UPPER -> a -> letters.upper(a.text(0));
+            case INITCAP -> a -> letters.initcap(a.text(0));
             case SUBSTR -> a -> Strings.substring(a.text(0), a.whole(1), a.count() > 2 ? a.whole(2) : 1L << 32);
             case LEFT -> a -> Strings.left(a.text(0), a.whole(1));
             case RIGHT -> a -> Strings.right(a.text(0), a.whole(1));

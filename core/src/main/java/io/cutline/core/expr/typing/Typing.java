@@ -45,6 +45,7 @@ public final class Typing {
 
     private final List<Type> params;
     private final SessionZone zone;
+    private final Collations collations = new Collations();
 
     /**
      * @param declaredParams the types that the client gave, with UNKNOWN for those to infer
@@ -384,12 +385,18 @@ public final class Typing {
         Type type = chooseOperator(symbol, value, new Expr.Literal(array.type().scalar(), null))
                 .params()
                 .getFirst();
-        return Exprs.call(
+        Expr test = Exprs.call(
                 Op.ANY,
                 Type.BOOLEAN,
                 coerce(value, type),
                 coerce(array, type.array()),
                 new Expr.Literal(Type.TEXT, symbol));
+        return collations.applyTo(test, List.of(value, array));
+    }
+
+    /** Text under {@code COLLATE "C"}. */
+    public Expr inAscii(Expr text) {
+        return collations.inAscii(text);
     }
 
     /** @param escape null when there is no ESCAPE clause */
@@ -424,7 +431,8 @@ public final class Typing {
 
     private Expr build(Signature<Builtins.Form> form, List<Expr> args) {
         // AT TIME ZONE 'UTC' folds to a cast, which must not be taken for one in the session's zone.
-        Expr call = zone.applyTo(form.meaning().build(form.result(), coerceEach(args, form.params())));
+        Expr call = collations.applyTo(
+                zone.applyTo(form.meaning().build(form.result(), coerceEach(args, form.params()))), args);
         if (!(call instanceof Expr.Call built) || built.op() != Op.TIMEZONE) {
             return call;
         }

@@ -3,6 +3,7 @@ package io.cutline.core.expr.value;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.cpu.Effort;
 import java.util.Arrays;
+import java.util.Optional;
 
 /** A LIKE pattern whose escape character is the backslash. Matching is linear, except that a piece after a {@code %} that has a {@code _} may take its length times the text's. */
 public final class Like {
@@ -13,20 +14,30 @@ public final class Like {
     /** Code points to match as they are, and the markers above. */
     private final int[] tokens;
 
-    private final boolean ignoreCase;
+    /** Present if their case is ignored. */
+    private final Optional<Letters> folding;
 
     /** Some characters that every match holds in a row. Searching for them is much faster than matching. */
     private final String clue;
 
-    private Like(int[] tokens, boolean ignoreCase) {
+    /** If case is ignored, the characters that the clue may begin with. */
+    private final int[] starts;
+
+    private Like(int[] tokens, Optional<Letters> folding) {
         this.tokens = tokens;
         this.clue = longestLiteral(tokens);
-        this.ignoreCase = ignoreCase;
+        this.folding = folding;
+        this.starts = folding.filter(_ -> !clue.isEmpty())
+                .map(letters -> letters.spellingsOf(clue.codePointAt(0)))
+                .orElse(new int[0]);
     }
 
-    public static Like compile(String pattern, boolean ignoreCase) {
-        int[] written =
-                (ignoreCase ? Strings.lower(pattern) : pattern).codePoints().toArray();
+    /** @param folding present to ignore the case of those */
+    public static Like compile(String pattern, Optional<Letters> folding) {
+        int[] written = folding.map(letters -> letters.lower(pattern))
+                .orElse(pattern)
+                .codePoints()
+                .toArray();
         int[] tokens = new int[written.length];
         int count = 0;
         int next = 0;
@@ -39,7 +50,7 @@ public final class Like {
                 default -> character;
             };
         }
-        return new Like(Arrays.copyOf(tokens, count), ignoreCase);
+        return new Like(Arrays.copyOf(tokens, count), folding);
     }
 
     /** Empty for a pattern that may raise an error, which only matching can tell. */
@@ -80,18 +91,19 @@ public final class Like {
     }
 
     public boolean matches(String text) {
-        if (!ignoreCase || clue.length() > Needle.LONGEST_PLAIN) {
-            String folded = ignoreCase ? Strings.lower(text) : text;
+        if (folding.isEmpty() || clue.length() > Needle.LONGEST_PLAIN) {
+            String folded = folding.isEmpty() ? text : folding.get().lower(text);
             return Needle.find(folded, clue, 0) >= 0 && matchesExactly(folded);
         }
-        boolean possible = clue.isEmpty()
-                || hasClueFrom(clue.charAt(0), text)
-                || hasClueFrom(Character.toUpperCase(clue.charAt(0)), text);
-        return possible && matchesExactly(Strings.lower(text));
+        boolean possible = clue.isEmpty();
+        for (int i = 0; i < starts.length && !possible; i++) {
+            possible = hasClueFrom(starts[i], text);
+        }
+        return possible && matchesExactly(folding.get().lower(text));
     }
 
-    /** May err towards true, since Java ignores the case of more letters than the C collation does. */
-    private boolean hasClueFrom(char first, String text) {
+    /** May err towards true, since Java takes more characters for cases of one letter. */
+    private boolean hasClueFrom(int first, String text) {
         for (int at = text.indexOf(first); at >= 0; at = text.indexOf(first, at + 1)) {
             if (text.regionMatches(true, at, clue, 0, clue.length())) {
                 return true;

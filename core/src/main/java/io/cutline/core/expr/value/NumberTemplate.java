@@ -71,7 +71,7 @@ public final class NumberTemplate {
     }
 
     private static String normalized(String part) {
-        String upper = Strings.upper(part);
+        String upper = Letters.ASCII.upper(part);
         if (REFUSED.contains(upper)) {
             throw unsupported(part);
         }

@@ -41,6 +41,9 @@ public final class PinnedZones {
 
     private static final Supplier<PinnedZones> OF_THIS_JDK = Suppliers.memoize(() -> of(Map.of()));
 
+    /** Each region has the rules that come with the build. */
+    public static final PinnedZones SHIPPED = new PinnedZones("");
+
     private final String text;
     private final Map<String, ZoneRules> ownRules = new HashMap<>();
 

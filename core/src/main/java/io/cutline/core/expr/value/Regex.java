@@ -10,7 +10,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.Map;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -58,25 +57,19 @@ public final class Regex {
     private static final Pattern ITEM =
             Pattern.compile("\\{(?:\\d+,)?(\\d+),?\\}|\\\\.|" + CLASS + "|.", Pattern.DOTALL);
 
-    /** A count, an escape, a named class, the start of a list in brackets, which is the group, or a character. */
-    private static final Pattern PIECE =
-            Pattern.compile("\\{\\d+,?\\d*\\}|\\\\.|\\[:[a-z]+:\\]|(\\[\\^?\\]?)|.", Pattern.DOTALL);
-
     private static final Pattern QUANTIFIER = Pattern.compile("[*+?]|\\{.+");
 
-    /** What stands for each between brackets. */
-    private static final Map<String, String> CLASSES =
-            Map.of("\\s", "[:space:]", "\\S", "[:^space:]", "[:cntrl:]", "\\x80-\\x9f[:cntrl:]");
-
     private final Pattern compiled;
-    private final boolean ignoreCase;
+    private final RegexClasses classes;
+    private final long bytesOfClasses;
 
     /** The most work for one character of a text. */
     private final long stepsPerChar;
 
-    private Regex(Pattern compiled, boolean ignoreCase, long stepsPerChar) {
+    private Regex(Pattern compiled, String written, RegexClasses classes, long stepsPerChar) {
         this.compiled = compiled;
-        this.ignoreCase = ignoreCase;
+        this.classes = classes;
+        this.bytesOfClasses = bytesOfClasses(written);
         this.stepsPerChar = stepsPerChar;
     }
 
@@ -85,11 +78,13 @@ public final class Regex {
      *
      * @param room is first told how many bytes that takes, and throws if it may not
      */
-    public static Regex compile(String pattern, boolean ignoreCase, LongConsumer room) {
+    public static Regex compile(String pattern, Letters letters, boolean ignoreCase, LongConsumer room) {
         long size = size(pattern);
-        room.accept(size * BYTES_PER_INSTRUCTION);
-        Effort.spend(size * BYTES_PER_INSTRUCTION);
-        return new Regex(parse(pattern, ignoreCase, 0), ignoreCase, size);
+        long bytes = size * BYTES_PER_INSTRUCTION + bytesOfClasses(pattern);
+        room.accept(bytes);
+        Effort.spend(bytes);
+        var classes = new RegexClasses(letters, ignoreCase);
+        return new Regex(parse(pattern, classes, 0), pattern, classes, size);
     }
 
     /**
@@ -97,7 +92,7 @@ public final class Regex {
      * do the first. Its usual choice is the second if no quantifier is greedy and the pattern is flat: it has no alternative,
      * and repeats only single characters. Only for a flat pattern are its groups sure to be PostgreSQL's too.
      */
-    static RegexSearch forSearch(String pattern, boolean ignoreCase, LongConsumer room) {
+    static RegexSearch forSearch(String pattern, RegexClasses classes, LongConsumer room) {
         long bytes = bytesToSearch(pattern);
         room.accept(bytes);
         Effort.spend(bytes);
@@ -118,9 +113,9 @@ public final class Regex {
         if (lazy > 0 && (lazy < quantifiers || !flat)) {
             throw unsupported(pattern);
         }
-        Pattern compiled = parse(pattern, ignoreCase, lazy == 0 ? Pattern.LONGEST_MATCH : 0);
+        Pattern compiled = parse(pattern, classes, lazy == 0 ? Pattern.LONGEST_MATCH : 0);
         // Each thread of a match copies its groups.
-        Regex regex = new Regex(compiled, ignoreCase, size(pattern) * (1 + compiled.groupCount() / 8));
+        Regex regex = new Regex(compiled, pattern, classes, size(pattern) * (1 + compiled.groupCount() / 8));
         return new RegexSearch(
                 regex,
                 flat || compiled.groupCount() == 0 ? null : new RegexGroups(items(pattern)),
@@ -136,12 +131,12 @@ public final class Regex {
         String anchored = items(pattern).stream()
                 .map(item -> (item.equals("^") && !atStart) || (item.equals("$") && !atEnd) ? "[^\\d\\D]" : item)
                 .collect(Collectors.joining());
-        return new Regex(parse(anchored, ignoreCase, Pattern.LONGEST_MATCH), ignoreCase, stepsPerChar);
+        return new Regex(parse(anchored, classes, Pattern.LONGEST_MATCH), anchored, classes, stepsPerChar);
     }
 
     /** The most that a {@link #part} takes. */
     long bytesOfAPart() {
-        return stepsPerChar * 3 * BYTES_PER_INSTRUCTION;
+        return stepsPerChar * 3 * BYTES_PER_INSTRUCTION + bytesOfClasses;
     }
 
     private static List<String> items(String pattern) {
@@ -155,43 +150,40 @@ public final class Regex {
     /** The most that it takes to compile a pattern and to find its groups. */
     private static long bytesToSearch(String pattern) {
         long groups = pattern.chars().filter(c -> c == '(').count();
-        return size(pattern) * (2 * BYTES_PER_INSTRUCTION + BYTES_PER_GROUP * groups);
+        return size(pattern) * (2 * BYTES_PER_INSTRUCTION + BYTES_PER_GROUP * groups) + bytesOfClasses(pattern);
     }
 
     /** Whether any part of the text matches. */
     public boolean isIn(String text) {
         long mostSteps = stepsPerChar * text.length();
         if (mostSteps > UNCOUNTED_STEPS) {
-            return matcher(withoutFoldingSigns(text)).find();
+            return matcher(text).find();
         }
         Effort.spend(mostSteps);
-        return compiled.matcher(withoutFoldingSigns(text)).find();
+        return compiled.matcher(text).find();
     }
 
-    /** Each of its searches may read on to the end of the text, so all are counted. The text must be {@link #withoutFoldingSigns}. */
+    /** Each of its searches may read on to the end of the text, so all are counted. */
     Matcher matcher(CharSequence text) {
         return compiled.matcher(new Counted(text, stepsPerChar));
     }
 
     /** Raises the pattern's error, if that can be found in little memory. */
-    public static void check(String pattern, boolean ignoreCase) {
+    public static void check(String pattern) {
         if (size(pattern) <= MAX_LENGTH) {
-            compile(pattern, ignoreCase, _ -> {});
+            compile(pattern, Letters.ASCII, false, _ -> {});
         }
     }
 
-    private static Pattern parse(String pattern, boolean ignoreCase, int flags) {
-        // The C collation knows the case of ASCII letters only, and RE2 of all.
+    private static Pattern parse(String pattern, RegexClasses classes, int flags) {
         if (READ_OTHERWISE
                         .matcher(ESCAPED_SIGN.matcher(pattern).replaceAll("_"))
                         .find()
-                || hasBrokenRange(pattern)
-                || (ignoreCase && pattern.chars().anyMatch(c -> c > 127))) {
+                || hasBrokenRange(pattern)) {
             throw unsupported(pattern);
         }
         try {
-            return Pattern.compile(
-                    respelled(pattern), flags | Pattern.DOTALL | (ignoreCase ? Pattern.CASE_INSENSITIVE : 0));
+            return Pattern.compile(respelled(pattern, classes), flags | Pattern.DOTALL);
         } catch (PatternSyntaxException _) {
             throw unsupported(pattern);
         }
@@ -203,36 +195,34 @@ public final class Regex {
                 && items(pattern).stream().anyMatch(item -> item.startsWith("[") && !HAS_SOUND_RANGES.test(item));
     }
 
-    /** RE2 takes the Kelvin sign for a k and the long s for an s. To a pattern in ASCII, any other sign beyond it is as good. */
-    String withoutFoldingSigns(String text) {
-        return ignoreCase ? text.replace('\u212A', '\u00A7').replace('\u017F', '\u00A7') : text;
-    }
-
-    /** To RE2 a count with a leading zero is plain text, a vertical tab is no space, and no control character is beyond ASCII. */
-    private static String respelled(String pattern) {
+    /** To RE2 a count with a leading zero is plain text. */
+    private static String respelled(String pattern, RegexClasses classes) {
         StringBuilder result = new StringBuilder();
-        boolean inBrackets = false;
         boolean afterAnchor = false;
-        for (var pieces = PIECE.matcher(pattern); pieces.find(); ) {
-            String piece = pieces.group();
-            if (inBrackets) {
-                result.append(CLASSES.getOrDefault(piece, piece));
-            } else if (afterAnchor && QUANTIFIER.matches(piece)) {
-                // RE2 would repeat the anchor, which PostgreSQL rejects.
+        for (String item : items(pattern)) {
+            // RE2 would repeat an anchor, which PostgreSQL rejects.
+            if (item.equals("[")
+                    || item.equals("[]")
+                    || item.equals("[^]")
+                    || (afterAnchor && QUANTIFIER.matches(item))) {
                 throw unsupported(pattern);
-            } else if (piece.equalsIgnoreCase("\\s")) {
-                result.append('[').append(CLASSES.get(piece)).append(']');
-            } else {
-                result.append(piece.startsWith("{") ? piece.replaceAll("\\b0+\\B", "") : piece);
             }
-            afterAnchor = !inBrackets && (piece.equals("^") || piece.equals("$"));
-            boolean opens = pieces.group(1) != null;
-            inBrackets = inBrackets ? !(piece.equals("]") || (opens && piece.endsWith("]"))) : opens;
+            result.append(item.startsWith("{") ? item.replaceAll("\\b0+\\B", "") : classes.respelled(item));
+            afterAnchor = item.equals("^") || item.equals("$");
         }
         return result.toString();
     }
 
-    /** About how many instructions the pattern compiles to. It is read as respelled, which can move the end of a class. */
+    private static long bytesOfClasses(String pattern) {
+        return RegexClasses.mayBeLarge(pattern)
+                ? RegexClasses.MOST_BYTES
+                        * items(pattern).stream()
+                                .filter(RegexClasses::mayBeLarge)
+                                .count()
+                : 0;
+    }
+
+    /** About how many instructions the pattern compiles to. */
     private static long size(String pattern) {
         if (pattern.length() > MAX_LENGTH) {
             throw tooLarge();
@@ -242,7 +232,7 @@ public final class Regex {
         Deque<Long> enclosing = new ArrayDeque<>();
         long size = 0;
         long lastItem = 0;
-        for (var item = ITEM.matcher(respelled(pattern)); item.find(); ) {
+        for (var item = ITEM.matcher(pattern); item.find(); ) {
             if (item.group(1) != null) {
                 long times = Math.clamp((long) Double.parseDouble(item.group(1)), 1, MAX_WRITTEN_OUT);
                 // Each copy may be optional, which takes an instruction of its own.

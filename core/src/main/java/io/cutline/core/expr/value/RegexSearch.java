@@ -30,7 +30,8 @@ public final class RegexSearch {
      * @param mayBeGlobal whether the function takes the flag {@code g}
      * @param room see {@link Regex#compile}
      */
-    public static RegexSearch compile(String pattern, String flags, boolean mayBeGlobal, LongConsumer room) {
+    public static RegexSearch compile(
+            String pattern, Letters letters, String flags, boolean mayBeGlobal, LongConsumer room) {
         flags.chars().forEach(flag -> {
             if ("bemnpqwx".indexOf(flag) >= 0) {
                 throw ErrorCode.UNSUPPORTED.error(
@@ -39,7 +40,8 @@ public final class RegexSearch {
                 throw ErrorCode.BAD_REQUEST.error("invalid regular expression option: \"", (char) flag, "\"");
             }
         });
-        return Regex.forSearch(pattern, flags.lastIndexOf('i') > flags.lastIndexOf('c'), room);
+        return Regex.forSearch(
+                pattern, new RegexClasses(letters, flags.lastIndexOf('i') > flags.lastIndexOf('c')), room);
     }
 
     private Regex compiled(Part part) {
@@ -57,7 +59,7 @@ public final class RegexSearch {
     /** The matches in one text, which do not overlap. */
     public final class Matches {
         private final String text;
-        private final String searched;
+
         private final Matcher matcher;
         private final ValueBudget budget;
         private int from;
@@ -68,8 +70,8 @@ public final class RegexSearch {
         private Matches(String text, long start, ValueBudget budget) {
             this.text = text;
             this.budget = budget;
-            searched = regex.withoutFoldingSigns(text);
-            matcher = regex.matcher(searched);
+
+            matcher = regex.matcher(text);
             from = start == 1
                     ? 0
                     : start - 1 > Strings.length(text)
@@ -119,7 +121,7 @@ public final class RegexSearch {
         private int longest(String pattern, int start, int limit) {
             int end = limit < text.length() && Character.isLowSurrogate(text.charAt(limit)) ? limit - 1 : limit;
             Matcher found = compiled(new Part(pattern, start == 0, end == text.length()))
-                    .matcher(CharBuffer.wrap(searched, start, end));
+                    .matcher(CharBuffer.wrap(text, start, end));
             return found.lookingAt() ? start + found.end() : -1;
         }
 

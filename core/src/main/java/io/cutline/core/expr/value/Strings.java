@@ -11,7 +11,7 @@ import java.util.HexFormat;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 
-/** Text functions. Positions count code points from 1, and under the C collation only ASCII letters have a case. */
+/** Text functions. Positions count code points from 1. */
 public final class Strings {
     /** The most that functions may lengthen a value, in characters, whatever memory there is. */
     public static final int MAX_GROWTH = 64 << 20;
@@ -26,37 +26,6 @@ public final class Strings {
 
     public static long length(String text) {
         return text.codePointCount(0, text.length());
-    }
-
-    public static String lower(String text) {
-        return shift(text, 'A', 'a');
-    }
-
-    public static String upper(String text) {
-        return shift(text, 'a', 'A');
-    }
-
-    private static String shift(String text, char fromA, char toA) {
-        char[] chars = text.toCharArray();
-        for (int i = 0; i < chars.length; i++) {
-            if (chars[i] >= fromA && chars[i] < fromA + 26) {
-                chars[i] = (char) (chars[i] - fromA + toA);
-            }
-        }
-        return new String(chars);
-    }
-
-    public static String initcap(String text) {
-        char[] chars = lower(text).toCharArray();
-        boolean inWord = false;
-        for (int i = 0; i < chars.length; i++) {
-            boolean letter = chars[i] >= 'a' && chars[i] <= 'z';
-            if (letter && !inWord) {
-                chars[i] = Character.toUpperCase(chars[i]);
-            }
-            inWord = letter || (chars[i] >= '0' && chars[i] <= '9');
-        }
-        return new String(chars);
     }
 
     public static String substring(String text, long start, long count) {

@@ -141,7 +141,7 @@ public final class TimePrinter {
     private static String ordinal(Part part, long value) {
         int last = (int) Math.abs(value % 100 / 10 % 10) == 1 ? 0 : (int) Math.abs(value % 10);
         String suffix = last > 3 ? "th" : List.of("th", "st", "nd", "rd").get(last);
-        return part.ordinal().isEmpty() ? "" : part.ordinal().equals("th") ? suffix : Strings.upper(suffix);
+        return part.ordinal().isEmpty() ? "" : part.ordinal().equals("th") ? suffix : Letters.ASCII.upper(suffix);
     }
 
     private static String word(Part part, String upper, int width) {
@@ -152,6 +152,6 @@ public final class TimePrinter {
         if (part.text().equals(part.field())) {
             return upper;
         }
-        return Character.isUpperCase(part.text().charAt(0)) ? Strings.initcap(upper) : Strings.lower(upper);
+        return Character.isUpperCase(part.text().charAt(0)) ? Letters.ASCII.initcap(upper) : Letters.ASCII.lower(upper);
     }
 }

@@ -88,7 +88,7 @@ class RegexMemoryTest {
                 "[]-](a{1000}){1000}]"
             })
     void noClassHidesARepetition(String pattern) {
-        assertThatThrownBy(() -> countMatches(pattern)).hasMessageContaining("too large");
+        assertThatThrownBy(() -> countMatches(pattern)).hasMessageFindingMatch("too large|not valid");
     }
 
     private int countMatches(String... patterns) {

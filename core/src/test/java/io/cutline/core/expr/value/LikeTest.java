@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
@@ -12,7 +13,7 @@ class LikeTest {
     @Test
     void agreesWithARegularExpressionOnEveryShortPatternAndText() {
         for (String pattern : strings(List.of("a", "😀", "%", "_"), 5)) {
-            Like like = Like.compile(pattern, false);
+            Like like = Like.compile(pattern, Optional.empty());
             Predicate<String> regex = Pattern.compile(pattern.replace("_", ".").replace("%", ".*"))
                     .asMatchPredicate();
             for (String text : strings(List.of("a", "😀"), 5)) {
@@ -23,7 +24,7 @@ class LikeTest {
 
     @Test
     void endsOnAPatternThatABacktrackerWouldNeverFinish() {
-        assertThat(Like.compile("%a".repeat(100) + "b", false).matches("a".repeat(2000)))
+        assertThat(Like.compile("%a".repeat(100) + "b", Optional.empty()).matches("a".repeat(2000)))
                 .isFalse();
     }
 
@@ -32,13 +33,13 @@ class LikeTest {
         String run = "a".repeat(70);
         List<String> texts = strings(List.of(run, "a", "😀"), 4);
         for (String pattern : strings(List.of(run, "😀", "%", "_"), 4)) {
-            Like like = Like.compile(pattern, false);
-            Like ilike = Like.compile(Strings.upper(pattern), true);
+            Like like = Like.compile(pattern, Optional.empty());
+            Like ilike = Like.compile(Letters.ASCII.upper(pattern), Optional.of(Letters.UNICODE));
             Predicate<String> regex = Pattern.compile(pattern.replace("_", ".").replace("%", ".*"))
                     .asMatchPredicate();
             for (String text : texts) {
                 boolean expected = regex.test(text);
-                assertThat(List.of(like.matches(text), ilike.matches(Strings.upper(text))))
+                assertThat(List.of(like.matches(text), ilike.matches(Letters.ASCII.upper(text))))
                         .as("%s LIKE %s", text, pattern)
                         .isEqualTo(List.of(expected, expected));
             }

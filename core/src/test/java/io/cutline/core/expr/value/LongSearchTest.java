@@ -2,6 +2,7 @@ package io.cutline.core.expr.value;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -26,14 +27,17 @@ class LongSearchTest {
 
     @Test
     void like() {
-        assertThat(Like.compile("%" + PART + "%", false).matches(TEXT)).isTrue();
-        assertThat(Like.compile("%" + PART, false).matches(TEXT)).isFalse();
+        assertThat(Like.compile("%" + PART + "%", Optional.empty()).matches(TEXT))
+                .isTrue();
+        assertThat(Like.compile("%" + PART, Optional.empty()).matches(TEXT)).isFalse();
     }
 
     @Test
     void ilike() {
-        assertThat(Like.compile("%" + PART + "Z", true).matches(TEXT)).isTrue();
-        assertThat(Like.compile("%" + PART + "Q%", true).matches(TEXT)).isFalse();
+        assertThat(Like.compile("%" + PART + "Z", Optional.of(Letters.UNICODE)).matches(TEXT))
+                .isTrue();
+        assertThat(Like.compile("%" + PART + "Q%", Optional.of(Letters.UNICODE)).matches(TEXT))
+                .isFalse();
     }
 
     @Test

@@ -19,7 +19,7 @@ class TemplatesAndPatternsTest {
     @ParameterizedTest
     @ValueSource(strings = {"[\\d-a]", "[\\w-.]", "[!-\\s]", "[[:alpha:]-z]", "[!-[:alpha:]]", "[a-c-e]", "x[^a-c--]"})
     void aRangeMustLieBetweenTwoCharactersOfItsOwn(String pattern) {
-        assertThatThrownBy(() -> Regex.check(pattern, false)).hasMessageContaining("not valid");
+        assertThatThrownBy(() -> Regex.check(pattern)).hasMessageContaining("not valid");
     }
 
     @ParameterizedTest
@@ -38,7 +38,8 @@ class TemplatesAndPatternsTest {
                 "\\[?\\d?-"
             })
     void aDashAtEitherEndIsACharacter(String pattern) {
-        assertThat(Regex.compile(pattern, false, _ -> {}).isIn("-")).isTrue();
+        assertThat(Regex.compile(pattern, Letters.ASCII, false, _ -> {}).isIn("-"))
+                .isTrue();
     }
 
     @ParameterizedTest
@@ -55,7 +56,7 @@ class TemplatesAndPatternsTest {
             })
     void fromTheLeftEachPartOfAPatternTakesTheMostThatItCan(String text, String pattern, String groups) {
         RegexSearch.Matches matches =
-                RegexSearch.compile(pattern, "", false, _ -> {}).in(text, 1, _ -> {});
+                RegexSearch.compile(pattern, Letters.ASCII, "", false, _ -> {}).in(text, 1, _ -> {});
         assertThat(matches.next()).isTrue();
         assertThat(matches.groups()).hasToString(groups);
     }
