@@ -1,5 +1,6 @@
 package io.cutline.server;
 
+import io.cutline.server.rest.FeedEndpoints;
 import io.cutline.cluster.ClusterNode;
 import io.cutline.cluster.NodeConfig;
 import io.cutline.core.ErrorCode;
@@ -245,6 +246,7 @@ public final class Node implements AutoCloseable {
         new IndexEndpoints(cluster.catalog(), cluster.documents(), cluster.admin(), namedCuts, cluster.knownIndices())
                 .addTo(router);
         new CutEndpoints(namedCuts).addTo(router);
+        new FeedEndpoints(cluster.documents(), cuts).addTo(router);
         new TemplateEndpoints(cluster.catalog(), cluster.admin()).addTo(router);
         new SnapshotEndpoints(snapshots).addTo(router);
         new AliasEndpoints(cluster.catalog(), cluster.admin(), cuts).addTo(router);

@@ -1,5 +1,6 @@
 package io.cutline.shard;
 
+import io.cutline.shard.feed.ShardFeed;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.expr.value.ZoneEdition;
 import java.io.IOException;
@@ -103,6 +104,8 @@ public interface Shard extends AutoCloseable {
     void weighHistory();
 
     ShardPins pins();
+
+    ShardFeed feed();
 
     /** Makes every entry applied so far durable. Slow, but holds up neither writes nor readers. Free when nothing has changed. */
     void commit() throws IOException;

@@ -23,7 +23,7 @@ public sealed interface Write {
             case Update update ->
                 update.upsert().map(upsert -> List.of(update.doc(), upsert)).orElseGet(() -> List.of(update.doc()));
             case UpdateBySpelling update -> update.request().sources();
-            case Delete _, Renumber _, Pinning _, PinZones _ -> List.of();
+            case Delete _, Renumber _, Pinning _, PinZones _, KeepDeletes _ -> List.of();
         };
     }
 
@@ -185,6 +185,20 @@ public sealed interface Write {
         @Override
         public String id() {
             return "_zones";
+        }
+    }
+
+    /**
+     * Moves a named feed's hold on tombstones. It takes no sequence number, and may be repeated.
+     *
+     * @param sinceMillis by the log's clock. Empty ends the hold
+     */
+    @Since(9)
+    @Tag(62)
+    record KeepDeletes(String feed, Optional<Long> sinceMillis) implements Write {
+        @Override
+        public String id() {
+            return "_feed";
         }
     }
 

@@ -1,5 +1,8 @@
 package io.cutline.cluster.data;
 
+import io.cutline.shard.feed.ChangePage;
+import io.cutline.shard.feed.FeedPosition;
+import io.cutline.shard.feed.PageRequest;
 import io.cutline.cluster.ticket.Ticket;
 import io.cutline.cluster.witness.WitnessedEntry;
 import io.cutline.core.ErrorCode;
@@ -154,6 +157,18 @@ public final class GroupCalls {
 
         @Tag(90)
         record ListPins() implements Operation {}
+
+        @Since(9)
+        @Tag(62)
+        record BeginFeed() implements Operation {}
+
+        /**
+         * @param mostBytes for all the pages together
+         * @param feed the follower's name, if it has one
+         */
+        @Since(9)
+        @Tag(63)
+        record ReadChanges(List<PageRequest> shards, int mostBytes, Optional<String> feed) implements Operation {}
     }
 
     public sealed interface Reply {
@@ -249,5 +264,14 @@ public final class GroupCalls {
 
         @Tag(90)
         record Pins(List<ShardPins.Report> shards) implements Result {}
+
+        @Since(9)
+        @Tag(62)
+        record FeedBegun(List<FeedPosition> shards) implements Result {}
+
+        /** @param dueToMove the shards on which the feed's hold should be logged again */
+        @Since(9)
+        @Tag(63)
+        record Changes(List<ChangePage> pages, List<Integer> dueToMove) implements Result {}
     }
 }

@@ -117,7 +117,8 @@ final class PartialReplay implements ClosedLog.Entries {
                 // The shard's pins and epochs went with its damaged segments.
                 .filter(write -> !(write instanceof Write.Renumber
                         || write instanceof Write.Pinning
-                        || write instanceof Write.PinZones))
+                        || write instanceof Write.KeepDeletes
+ || write instanceof Write.PinZones))
                 .toList();
         long rewrittenBefore = shard.rewrittenBytes();
         boolean mayBeOverLimit = false;

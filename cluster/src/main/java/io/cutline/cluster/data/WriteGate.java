@@ -103,7 +103,12 @@ public final class WriteGate {
 
     /** For a document that has been read, while it waits to be sent. Reads get a quarter, and a wide one gives way to writes. */
     boolean admitRead(int bytes) {
-        long ahead = bytes > GroupCalls.NARROW_BYTES ? underWay.usedBytes() : readBytes.get();
+        return admitRead(bytes, 0);
+    }
+
+    /** For a read that grows, and has been admitted with {@code ownBytes} so far. */
+    boolean admitRead(int bytes, int ownBytes) {
+        long ahead = (bytes > GroupCalls.NARROW_BYTES ? underWay.usedBytes() : readBytes.get()) - ownBytes;
         boolean admitted = ahead <= underWay.allowanceBytes() / 4 && underWay.tryCharge(bytes);
         if (admitted) {
             readBytes.addAndGet(bytes);

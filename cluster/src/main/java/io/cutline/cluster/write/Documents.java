@@ -1,5 +1,6 @@
 package io.cutline.cluster.write;
 
+import java.util.stream.Collectors;
 import io.cutline.cluster.data.Batcher;
 import io.cutline.cluster.data.GroupCalls;
 import io.cutline.cluster.data.GroupCalls.Operation;
@@ -286,19 +287,21 @@ public final class Documents {
 
     /** Logs one step of a pin for each shard, in one entry for each group. Every group is tried, whichever fail. */
     public CompletableFuture<Void> pin(IndexInfo index, IntFunction<Write.Pinning> byShard) {
-        return forEachGroup(
-                        index,
-                        group -> apply(
-                                index,
-                                group,
-                                IntStream.range(group.firstShard(), group.firstShard() + group.shardCount())
-                                        .mapToObj(shard -> new Routed(0, shard, byShard.apply(shard)))
-                                        .toList()))
-                .thenAccept(groups -> groups.stream().flatMap(List::stream).forEach(result -> {
-                    if (result instanceof WriteResult.Failed(ErrorCode code, String reason)) {
-                        throw code.error(reason);
-                    }
-                }));
+        return forEachGroup(index, group -> logOneEach(index, group, IntStream.range(group.firstShard(), group.firstShard() + group.shardCount()).boxed().collect(Collectors.toMap(shard -> shard, byShard::apply)))).thenAccept(_ -> {});
+    }
+
+    /** Logs one write for each of these shards of a group, in one entry. Fails if any of them does. */
+    CompletableFuture<Void> logOneEach(IndexInfo index, GroupInfo group, Map<Integer, ? extends Write> byShard) {
+        List<Routed> routed = byShard.keySet().stream().sorted().map(shard -> new Routed(0, shard, byShard.get(shard))).toList();
+        return apply(index, group, routed).thenAccept(results -> results.forEach(result -> {
+            if (result instanceof WriteResult.Failed(ErrorCode code, String reason)) {
+                throw code.error(reason);
+            }
+        }));
+    }
+
+    public FeedCalls feedCalls() {
+        return new FeedCalls(context, this);
     }
 
     /** What the group's leader keeps, for each shard in turn. */

@@ -1,5 +1,6 @@
 package io.cutline.cluster.data;
 
+import io.cutline.shard.feed.ShardFeed;
 import io.cutline.core.data.Mapping;
 import io.cutline.shard.DeletedId;
 import io.cutline.shard.Lookup;
@@ -77,6 +78,11 @@ final class ListShard implements Shard {
     @Override
     public long count() {
         return ids.size();
+    }
+
+    @Override
+    public ShardFeed feed() {
+        throw new UnsupportedOperationException("it keeps no documents");
     }
 
     @Override

@@ -139,7 +139,7 @@ public final class DocumentEndpoints {
 
     private Reply get(Request request) {
         String id = Action.checkedId(request.segment("id"));
-        IndexInfo index = readable(request, request.segment("index"));
+        IndexInfo index = readable(documents, request, request.segment("index"));
         SourceFilter filter = SourceFilter.of(request, MissingNode.getInstance());
         Lookup lookup = lookUp(request, index, id, filter).join();
         return new Reply.Streamed(
@@ -147,7 +147,7 @@ public final class DocumentEndpoints {
     }
 
     private Reply tombstones(Request request) {
-        IndexInfo index = readable(request, request.segment("index"));
+        IndexInfo index = readable(documents, request, request.segment("index"));
         long shard = Conditions.count("the shard", request.segment("shard"));
         if (shard >= index.settings().shards()) {
             throw ErrorCode.BAD_REQUEST.error("[", index.name(), "] has no shard ", shard);
@@ -175,7 +175,7 @@ public final class DocumentEndpoints {
         });
     }
 
-    private IndexInfo readable(Request request, String name) {
+    static IndexInfo readable(Documents documents, Request request, String name) {
         request.caller().require(Right.READ, name);
         IndexInfo index = documents.resolve(IndexNames.requireOne(name)).join();
         request.caller().requireBehind(name, Right.READ, index.name());
@@ -207,7 +207,7 @@ public final class DocumentEndpoints {
                         .map(each -> indices.computeIfAbsent(
                                         each.index(),
                                         name -> CompletableFuture.supplyAsync(
-                                                () -> readable(request, name), Runnable::run))
+                                                () -> readable(documents, request, name), Runnable::run))
                                 .thenCompose(index -> lookUp(request, index, each.id(), each.filter())
                                         .<Reply.Writer>thenApply(lookup ->
                                                 out -> write(out, request, index, each.id(), lookup, each.filter())))
@@ -294,7 +294,7 @@ public final class DocumentEndpoints {
     }
 
     /** In pieces, since the whole as a string would take up to twice its size again. */
-    private static void writeSource(JsonGenerator json, byte[] source) throws IOException {
+    static void writeSource(JsonGenerator json, byte[] source) throws IOException {
         int from = 0;
         int end = source.length;
         while (source[from] != '{') {
@@ -373,7 +373,7 @@ public final class DocumentEndpoints {
         List<IndexInfo> found = new ArrayList<>();
         for (String member : members) {
             try {
-                found.add(readable(request, member));
+                found.add(readable(documents, request, member));
             } catch (CompletionException e) {
                 if (CutlineException.of(e).code() != ErrorCode.INDEX_NOT_FOUND || !request.flag("ignore_unavailable")) {
                     throw e;

@@ -1,5 +1,6 @@
 package io.cutline.shard.store;
 
+import io.cutline.shard.feed.KeptDeletes;
 import io.cutline.shard.numbering.Epochs;
 import io.cutline.shard.part.MappingHistory;
 import java.util.Map;
@@ -42,8 +43,9 @@ record CommitData(
                 new LogClock(clock, Long.parseLong(data.get("clock_offset"))),
                 expired == null ? clock - Progress.TOMBSTONE_MILLIS : Long.parseLong(expired),
                 Epochs.decode(data.getOrDefault("epochs", "")));
+        String kept = data.get("kept_deletes");
         return new CommitData(
-                progress,
+                kept == null ? progress : progress.with(KeptDeletes.decode(kept)),
                 Long.parseLong(data.get("floor")),
                 Long.parseLong(data.get("side_table_floor")),
                 data.get("side_table"),
@@ -83,6 +85,7 @@ record CommitData(
                 Map.entry("clock", Long.toString(progress.clock().millis())),
                 Map.entry("clock_offset", Long.toString(progress.clock().offsetMillis())),
                 Map.entry("expired_through", Long.toString(progress.expiredThroughMillis())),
+                Map.entry("kept_deletes", progress.keptDeletes().encode()),
                 Map.entry("epochs", progress.epochs().encode()),
                 Map.entry("numberings", numberings),
                 Map.entry(PINS, pins),

@@ -87,6 +87,7 @@ final class EntryApplier {
                 case Write.Delete delete -> delete(delete, old);
                 case Write.Renumber renumber -> renumber(renumber);
                 case Write.Pinning pinning -> pin(pinning);
+                case Write.KeepDeletes hold -> keepDeletes(hold);
                 case Write.PinZones _ -> new WriteResult.Unchanged(new Version(progress.maxSeqNo(), term, 0));
             };
         } catch (CutlineException refused) {
@@ -126,6 +127,11 @@ final class EntryApplier {
 
     private WriteResult pin(Write.Pinning pinning) {
         progress = progress.with(progress.pins().after(pinning, progress.maxSeqNo()));
+        return new WriteResult.Unchanged(new Version(progress.maxSeqNo(), term, 0));
+    }
+
+    private WriteResult keepDeletes(Write.KeepDeletes hold) {
+        progress = progress.with(progress.keptDeletes().with(hold.feed(), hold.sinceMillis()));
         return new WriteResult.Unchanged(new Version(progress.maxSeqNo(), term, 0));
     }
 

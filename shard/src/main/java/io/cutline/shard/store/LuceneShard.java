@@ -1,5 +1,6 @@
 package io.cutline.shard.store;
 
+import io.cutline.shard.feed.ShardFeed;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.memory.Turns;
 import io.cutline.shard.DeletedId;
@@ -283,6 +284,11 @@ public final class LuceneShard implements Shard, LiveShard {
     @Override
     public ShardPins pins() {
         return pins;
+    }
+
+    @Override
+    public ShardFeed feed() {
+        return new StoredFeed(this, state, workshop.cache());
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.cutline.shard.store;
 
+import io.cutline.shard.feed.KeptDeletes;
 import io.cutline.shard.Pins;
 import io.cutline.shard.Shard;
 import io.cutline.shard.numbering.Epochs;
@@ -18,34 +19,38 @@ record Progress(
         LogClock clock,
         long expiredThroughMillis,
         Epochs epochs,
-        Pins pins) {
+        Pins pins,
+        KeptDeletes keptDeletes) {
     /** The promised ten minutes, and one more for a few steps of the leaders' clocks. */
     static final long TOMBSTONE_MILLIS = Duration.ofMinutes(11).toMillis();
 
     static final Progress START = new Progress(-1, -1, 0, new LogClock(0, 0), -TOMBSTONE_MILLIS, Epochs.NONE);
 
     Progress(long logIndex, long maxSeqNo, long documents, LogClock clock, long expiredThroughMillis, Epochs epochs) {
-        this(logIndex, maxSeqNo, documents, clock, expiredThroughMillis, epochs, Pins.NONE);
+        this(logIndex, maxSeqNo, documents, clock, expiredThroughMillis, epochs, Pins.NONE, KeptDeletes.none(expiredThroughMillis));
     }
 
     /** @param keepDeletesMillis how long tombstones are to last, if that is longer than usual */
     Progress entering(Shard.Stamp stamp, long keepDeletesMillis) {
         LogClock now = clock.after(stamp.timeMillis());
-        long expired = now.millis() - Math.max(TOMBSTONE_MILLIS, keepDeletesMillis);
-        return new Progress(
-                stamp.logIndex(), maxSeqNo, documents, now, Math.max(expiredThroughMillis, expired), epochs, pins);
+        long expired = Math.max(expiredThroughMillis, now.millis() - Math.max(TOMBSTONE_MILLIS, keepDeletesMillis));
+        return new Progress(stamp.logIndex(), maxSeqNo, documents, now, expired, epochs, pins, keptDeletes.at(now.millis(), expired));
     }
 
     Progress afterWrite(int documentsAdded) {
         return new Progress(
-                logIndex, maxSeqNo + 1, documents + documentsAdded, clock, expiredThroughMillis, epochs, pins);
+                logIndex, maxSeqNo + 1, documents + documentsAdded, clock, expiredThroughMillis, epochs, pins, keptDeletes);
     }
 
     Progress with(Epochs next) {
-        return new Progress(logIndex, maxSeqNo, documents, clock, expiredThroughMillis, next, pins);
+        return new Progress(logIndex, maxSeqNo, documents, clock, expiredThroughMillis, next, pins, keptDeletes);
     }
 
     Progress with(Pins next) {
-        return new Progress(logIndex, maxSeqNo, documents, clock, expiredThroughMillis, epochs, next);
+        return new Progress(logIndex, maxSeqNo, documents, clock, expiredThroughMillis, epochs, next, keptDeletes);
+    }
+
+    Progress with(KeptDeletes next) {
+        return new Progress(logIndex, maxSeqNo, documents, clock, expiredThroughMillis, epochs, pins, next);
     }
 }

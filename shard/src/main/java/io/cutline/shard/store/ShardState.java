@@ -1,5 +1,6 @@
 package io.cutline.shard.store;
 
+import java.util.function.ToLongFunction;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.expr.value.PinnedZones;
 import io.cutline.core.expr.value.ZoneEdition;
@@ -149,26 +150,40 @@ final class ShardState {
         };
     }
 
+    /** @param then where the shard stood when they were looked for */
+    record Tombstones(List<Newest.Tombstone> found, Progress then) {}
+
+    /** The first that writers still see, from a sequence number on. */
     List<DeletedId> tombstones(long fromSeqNo, int most) throws IOException {
+        return tombstones(fromSeqNo, most, Progress::expiredThroughMillis).found().stream()
+                .map(each -> new DeletedId(each.id(), each.version()))
+                .toList();
+    }
+
+    /** The same, with those that only feeds keep. */
+    Tombstones keptTombstones(long fromSeqNo, int most) throws IOException {
+        return tombstones(fromSeqNo, most, then -> then.keptDeletes().droppedThroughMillis());
+    }
+
+    private Tombstones tombstones(long fromSeqNo, int most, ToLongFunction<Progress> goneThroughMillis) throws IOException {
         View held;
-        long expired;
+        Progress then;
+        long gone;
         List<Newest.Tombstone> recent = new ArrayList<>();
         synchronized (this) {
             requireOpen();
             held = acquire().orElseThrow();
-            expired = progress.expiredThroughMillis();
-            held.memtables().forEach(each -> recent.addAll(each.tombstones(fromSeqNo, expired, most)));
+            then = progress;
+            gone = goneThroughMillis.applyAsLong(then);
+            held.memtables().forEach(each -> recent.addAll(each.tombstones(fromSeqNo, gone, most)));
         }
         try {
             List<Newest.Tombstone> found = new ArrayList<>();
             for (int i = 0; i < held.segments().size() && found.size() < most; i++) {
-                found.addAll(held.segments().get(i).tombstones(fromSeqNo, expired, most));
+                found.addAll(held.segments().get(i).tombstones(fromSeqNo, gone, most));
             }
             found.addAll(recent);
-            return found.stream()
-                    .limit(most)
-                    .map(each -> new DeletedId(each.id(), each.version()))
-                    .toList();
+            return new Tombstones(found.subList(0, Math.min(most, found.size())), then);
         } finally {
             held.release();
         }

@@ -98,7 +98,7 @@ final class Upkeep {
                 return true;
             }
             boolean merged =
-                    writer.merge(acquired.get().segments(), floorOf(durable), durable.expiredThroughMillis(), pinned);
+                    writer.merge(acquired.get().segments(), floorOf(durable), durable.keptDeletes().droppedThroughMillis(), pinned);
             if (merged) {
                 try (Deferrable.Hold _ = Deferrable.lock(lock)) {
                     requireNoHalfFlush();

@@ -111,7 +111,7 @@ final class Model {
             case Write.Index index -> index.expected();
             case Write.Update update -> update.expected();
             case Write.Delete delete -> delete.expected();
-            case Write.Renumber _, Write.Pinning _, Write.PinZones _ -> Optional.empty();
+            case Write.Renumber _, Write.Pinning _, Write.PinZones _, Write.KeepDeletes _ -> Optional.empty();
             case Write.Create _ -> Optional.empty();
             case Write.UpdateBySpelling update -> update.expected();
         };
@@ -129,7 +129,7 @@ final class Model {
             case Write.Index index -> index.external();
             case Write.Create create -> create.external();
             case Write.Delete delete -> delete.external();
-            case Write.Update _, Write.UpdateBySpelling _, Write.Renumber _, Write.Pinning _, Write.PinZones _ ->
+            case Write.Update _, Write.UpdateBySpelling _, Write.Renumber _, Write.Pinning _, Write.PinZones _, Write.KeepDeletes _ ->
                 Optional.empty();
         };
         if (external.isPresent() && version(id).isPresent()) {
@@ -144,7 +144,7 @@ final class Model {
             case Write.Update update ->
                 old == null ? parse(update.upsert().orElseThrow()) : merge(old.deepCopy(), parse(update.doc()));
             case Write.UpdateBySpelling _ -> throw new IllegalArgumentException("the model replays no old log");
-            case Write.Delete _, Write.Renumber _, Write.Pinning _, Write.PinZones _ -> null;
+            case Write.Delete _, Write.Renumber _, Write.Pinning _, Write.PinZones _, Write.KeepDeletes _ -> null;
         };
         if (source == null && old == null && external.isEmpty() && mapping.keepDeletesMillis() == 0) {
             return new WriteResult.NothingToDelete(version(id));

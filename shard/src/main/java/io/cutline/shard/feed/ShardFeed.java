@@ -1,0 +1,20 @@
+package io.cutline.shard.feed;
+
+import io.cutline.core.memory.MemoryAccount;
+import java.io.IOException;
+
+/** What one replica offers to followers. Any thread may use it. */
+public interface ShardFeed {
+    /** For a follower that has nothing. */
+    FeedPosition beginning();
+
+    /**
+     * Never leaves a change out: a page that is full ends early.
+     *
+     * @param mostBytes as {@link Change#bytes} counts them
+     * @param memory pays for the scan, which may leave charges on it
+     */
+    ChangePage read(PageRequest request, long mostBytes, MemoryAccount memory) throws IOException;
+
+    KeptDeletes kept();
+}
