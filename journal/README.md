@@ -111,6 +111,7 @@ Every entry is listed below by subject, with the earlier or more basic ones firs
 - [Updates merge by path](updates-by-path.md)
 - [Two stores made one](two-stores-made-one.md)
 - [Lean segments](lean-segments.md)
+- [One feed of changes](the-feed.md)
 
 ## Replication and placement
 

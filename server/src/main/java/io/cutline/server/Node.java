@@ -1,6 +1,5 @@
 package io.cutline.server;
 
-import io.cutline.server.rest.FeedEndpoints;
 import io.cutline.cluster.ClusterNode;
 import io.cutline.cluster.NodeConfig;
 import io.cutline.core.ErrorCode;
@@ -30,6 +29,7 @@ import io.cutline.server.rest.ClusterEndpoints;
 import io.cutline.server.rest.ConsoleEndpoints;
 import io.cutline.server.rest.CutEndpoints;
 import io.cutline.server.rest.DocumentEndpoints;
+import io.cutline.server.rest.FeedEndpoints;
 import io.cutline.server.rest.HistoryEndpoints;
 import io.cutline.server.rest.IndexDefinition;
 import io.cutline.server.rest.IndexEndpoints;

@@ -1,8 +1,8 @@
 package io.cutline.shard;
 
-import io.cutline.shard.feed.ShardFeed;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.expr.value.ZoneEdition;
+import io.cutline.shard.feed.ShardFeed;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

@@ -48,7 +48,12 @@ class ChangesTest {
         }
 
         RestClient.Response ask(int node, int size) {
-            return cluster.rest(node).attempt("POST", path, Json.write(position == null ? Map.of("size", size) : Map.of("size", size, "after", position)));
+            return cluster.rest(node)
+                    .attempt(
+                            "POST",
+                            path,
+                            Json.write(
+                                    position == null ? Map.of("size", size) : Map.of("size", size, "after", position)));
         }
 
         /** Says whether the copy is now whole. */
@@ -63,7 +68,9 @@ class ChangesTest {
         }
 
         void catchUp(int size) {
-            await().atMost(PATIENCE).pollInSameThread().until(() -> apply(ask(0, size).require()));
+            await().atMost(PATIENCE)
+                    .pollInSameThread()
+                    .until(() -> apply(ask(0, size).require()));
         }
 
         void assertEquals(String index) {
@@ -72,13 +79,16 @@ class ChangesTest {
             rest.post("/_sql", Json.write(Map.of("query", query, "cut", cut)))
                     .require()
                     .get("rows")
-                    .forEach(row -> atCut.put(row.get(0).asText(), row.get(1) + " " + Json.parse(row.get(2).asText())));
+                    .forEach(row -> atCut.put(
+                            row.get(0).asText(),
+                            row.get(1) + " " + Json.parse(row.get(2).asText())));
             assertThat(copy).isEqualTo(atCut);
         }
     }
 
     private static void create(String index) {
-        rest.put("/" + index, "{\"settings\": {\"number_of_shards\": 6, \"number_of_groups\": 3}}").require();
+        rest.put("/" + index, "{\"settings\": {\"number_of_shards\": 6, \"number_of_groups\": 3}}")
+                .require();
         cluster.awaitGreen();
     }
 
@@ -86,7 +96,8 @@ class ChangesTest {
         return random.ints(writes, 0, 500)
                 .mapToObj(id -> random.nextInt(3) == 0
                         ? "{\"delete\": {\"_id\": \"%d\"}}\n".formatted(id)
-                        : "{\"index\": {\"_id\": \"%d\"}}\n{\"n\": %d, \"name\": \"Öz \\\"\"}\n".formatted(id, random.nextInt()))
+                        : "{\"index\": {\"_id\": \"%d\"}}\n{\"n\": %d, \"name\": \"Öz \\\"\"}\n"
+                                .formatted(id, random.nextInt()))
                 .collect(Collectors.joining());
     }
 
@@ -118,14 +129,19 @@ class ChangesTest {
         }
         writer.join();
         assertThat(follower.copy).isNotEmpty();
-        assertThat(rest.delete("/orders/_changes/copy").require().get("acknowledged").asBoolean()).isTrue();
+        assertThat(rest.delete("/orders/_changes/copy")
+                        .require()
+                        .get("acknowledged")
+                        .asBoolean())
+                .isTrue();
     }
 
     /** Until five more cuts have been compared. One answer in five is lost, and so asked for again. */
     private static void follow(Follower follower, Random random, int nodes) {
         for (int compared = 0; compared < 5; compared++) {
             await().atMost(PATIENCE).pollInSameThread().until(() -> {
-                RestClient.Response page = follower.ask(random.nextInt(nodes), List.of(7, 60, 10_000).get(random.nextInt(3)));
+                RestClient.Response page = follower.ask(
+                        random.nextInt(nodes), List.of(7, 60, 10_000).get(random.nextInt(3)));
                 boolean mayPass = !page.arrived() || page.status() == 429 || page.status() == 503;
                 return !mayPass && random.nextInt(5) > 0 && follower.apply(page.require());
             });
@@ -137,13 +153,15 @@ class ChangesTest {
     void aDocumentThatIsWiderThanAPageComesAlone() {
         create("wide");
         rest.bulk("/wide/_bulk", bulk(new Random(1), 100)).require();
-        rest.put("/wide/_doc/w", Json.write(Map.of("text", "x".repeat(9 << 20)))).require();
+        rest.put("/wide/_doc/w", Json.write(Map.of("text", "x".repeat(9 << 20))))
+                .require();
         Follower follower = new Follower("/wide/_changes");
 
         follower.catchUp(20);
 
         assertThat(follower.copy.get("w").length()).isGreaterThan(9 << 20);
-        assertThat(follower.copy.size()).isEqualTo(rest.get("/wide/_count").require().get("count").asInt());
+        assertThat(follower.copy.size())
+                .isEqualTo(rest.get("/wide/_count").require().get("count").asInt());
     }
 
     @Test

@@ -1,8 +1,5 @@
 package io.cutline.cluster.data;
 
-import io.cutline.shard.feed.ChangePage;
-import io.cutline.shard.feed.FeedPosition;
-import io.cutline.shard.feed.PageRequest;
 import io.cutline.cluster.ticket.Ticket;
 import io.cutline.cluster.witness.WitnessedEntry;
 import io.cutline.core.ErrorCode;
@@ -17,6 +14,9 @@ import io.cutline.shard.Lookup;
 import io.cutline.shard.ShardPins;
 import io.cutline.shard.Write;
 import io.cutline.shard.WriteResult;
+import io.cutline.shard.feed.ChangePage;
+import io.cutline.shard.feed.FeedPosition;
+import io.cutline.shard.feed.PageRequest;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;

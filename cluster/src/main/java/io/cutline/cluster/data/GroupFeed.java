@@ -18,14 +18,17 @@ import java.util.function.Function;
 /** Reads the changes of a group's shards for a follower, within the node's memory for documents under way. */
 record GroupFeed(GroupFiles files, WriteGate gate) {
     Result begin() {
-        return new Result.FeedBegun(files.shards().stream().map(shard -> shard.feed().beginning()).toList());
+        return new Result.FeedBegun(
+                files.shards().stream().map(shard -> shard.feed().beginning()).toList());
     }
 
     /** The pages stay charged until the reply is ready, even if the caller gives up. */
     <T> CompletableFuture<T> read(Operation.ReadChanges read, Function<Result, CompletableFuture<T>> reply) {
         Charges charges = new Charges();
         try {
-            return reply.apply(pages(read, charges)).whenComplete((_, _) -> charges.release()).copy();
+            return reply.apply(pages(read, charges))
+                    .whenComplete((_, _) -> charges.release())
+                    .copy();
         } catch (IOException e) {
             charges.release();
             throw new UncheckedIOException(e);
@@ -47,7 +50,9 @@ record GroupFeed(GroupFiles files, WriteGate gate) {
                 usedBytes += given.changes().stream().mapToLong(Change::bytes).sum();
             }
             charges.add(usedBytes - charges.bytes);
-            if (read.feed().filter(name -> feed.kept().isDueToMove(name, request.from())).isPresent()) {
+            if (read.feed()
+                    .filter(name -> feed.kept().isDueToMove(name, request.from()))
+                    .isPresent()) {
                 lapsing.add(request.shard());
             }
         }

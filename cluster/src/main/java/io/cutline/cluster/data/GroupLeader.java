@@ -210,8 +210,12 @@ final class GroupLeader {
                 reveal(request.term(), new Result.Mapped(machine.mapping())).thenCompose(lastCheck);
             case Operation.ListTombstones list ->
                 reveal(request.term(), tombstones(list)).thenCompose(lastCheck);
-            case Operation.BeginFeed _ -> reveal(request.term(), new GroupFeed(machine.files(), gate).begin()).thenCompose(lastCheck);
-            case Operation.ReadChanges read -> new GroupFeed(machine.files(), gate).read(read, pages -> reveal(request.term(), pages).thenCompose(lastCheck));
+            case Operation.BeginFeed _ ->
+                reveal(request.term(), new GroupFeed(machine.files(), gate).begin())
+                        .thenCompose(lastCheck);
+            case Operation.ReadChanges read ->
+                new GroupFeed(machine.files(), gate)
+                        .read(read, pages -> reveal(request.term(), pages).thenCompose(lastCheck));
             case Operation.ListPins _ -> reveal(request.term(), pins()).thenCompose(lastCheck);
             case Operation.Count _ ->
                 reveal(

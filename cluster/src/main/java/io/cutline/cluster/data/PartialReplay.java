@@ -118,7 +118,7 @@ final class PartialReplay implements ClosedLog.Entries {
                 .filter(write -> !(write instanceof Write.Renumber
                         || write instanceof Write.Pinning
                         || write instanceof Write.KeepDeletes
- || write instanceof Write.PinZones))
+                        || write instanceof Write.PinZones))
                 .toList();
         long rewrittenBefore = shard.rewrittenBytes();
         boolean mayBeOverLimit = false;

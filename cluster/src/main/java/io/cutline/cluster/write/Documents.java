@@ -1,6 +1,5 @@
 package io.cutline.cluster.write;
 
-import java.util.stream.Collectors;
 import io.cutline.cluster.data.Batcher;
 import io.cutline.cluster.data.GroupCalls;
 import io.cutline.cluster.data.GroupCalls.Operation;
@@ -44,6 +43,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Writes and real-time reads of documents, from any node. Futures complete on the scheduler's thread. */
@@ -287,17 +287,29 @@ public final class Documents {
 
     /** Logs one step of a pin for each shard, in one entry for each group. Every group is tried, whichever fail. */
     public CompletableFuture<Void> pin(IndexInfo index, IntFunction<Write.Pinning> byShard) {
-        return forEachGroup(index, group -> logOneEach(index, group, IntStream.range(group.firstShard(), group.firstShard() + group.shardCount()).boxed().collect(Collectors.toMap(shard -> shard, byShard::apply)))).thenAccept(_ -> {});
+        return forEachGroup(
+                        index,
+                        group -> logOneEach(
+                                index,
+                                group,
+                                IntStream.range(group.firstShard(), group.firstShard() + group.shardCount())
+                                        .boxed()
+                                        .collect(Collectors.toMap(shard -> shard, byShard::apply))))
+                .thenAccept(_ -> {});
     }
 
     /** Logs one write for each of these shards of a group, in one entry. Fails if any of them does. */
     CompletableFuture<Void> logOneEach(IndexInfo index, GroupInfo group, Map<Integer, ? extends Write> byShard) {
-        List<Routed> routed = byShard.keySet().stream().sorted().map(shard -> new Routed(0, shard, byShard.get(shard))).toList();
-        return apply(index, group, routed).thenAccept(results -> results.forEach(result -> {
-            if (result instanceof WriteResult.Failed(ErrorCode code, String reason)) {
-                throw code.error(reason);
-            }
-        }));
+        List<Routed> routed = byShard.keySet().stream()
+                .sorted()
+                .map(shard -> new Routed(0, shard, byShard.get(shard)))
+                .toList();
+        return apply(index, group, routed)
+                .thenAccept(results -> results.forEach(result -> {
+                    if (result instanceof WriteResult.Failed(ErrorCode code, String reason)) {
+                        throw code.error(reason);
+                    }
+                }));
     }
 
     public FeedCalls feedCalls() {

@@ -31,7 +31,8 @@ public final class FeedCalls {
     }
 
     /** Logs these holds, by shard, in one entry. */
-    public CompletableFuture<Void> keepDeletes(IndexInfo index, GroupInfo group, Map<Integer, Write.KeepDeletes> holds) {
+    public CompletableFuture<Void> keepDeletes(
+            IndexInfo index, GroupInfo group, Map<Integer, Write.KeepDeletes> holds) {
         return documents.logOneEach(index, group, holds);
     }
 }

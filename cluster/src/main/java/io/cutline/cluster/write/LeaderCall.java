@@ -327,8 +327,8 @@ public final class LeaderCall {
                         true;
                     case GroupCalls.Operation.ListPins _,
                             GroupCalls.Operation.ListTombstones _,
- GroupCalls.Operation.BeginFeed _,
- GroupCalls.Operation.ReadChanges _,
+                            GroupCalls.Operation.BeginFeed _,
+                            GroupCalls.Operation.ReadChanges _,
                             GroupCalls.Operation.Confirm _ -> false;
                     case GroupCalls.Operation.Apply apply ->
                         (unansweredAfter.isEmpty()

@@ -1,6 +1,5 @@
 package io.cutline.cluster.data;
 
-import io.cutline.shard.feed.ShardFeed;
 import io.cutline.core.data.Mapping;
 import io.cutline.shard.DeletedId;
 import io.cutline.shard.Lookup;
@@ -9,6 +8,7 @@ import io.cutline.shard.ShardPins;
 import io.cutline.shard.Version;
 import io.cutline.shard.Write;
 import io.cutline.shard.WriteResult;
+import io.cutline.shard.feed.ShardFeed;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

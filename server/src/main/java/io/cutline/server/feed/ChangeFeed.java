@@ -57,26 +57,34 @@ public final class ChangeFeed {
         IndexInfo index = requireReadable(wanted.index());
         FeedCursor from = wanted.after().orElseGet(() -> beginning(index));
         from.requireFits(index);
-        var cutWanted = new Cuts.Wanted(List.of(index), from.cutId(), wanted.after().isEmpty(), MAX_STALENESS);
+        var cutWanted =
+                new Cuts.Wanted(List.of(index), from.cutId(), wanted.after().isEmpty(), MAX_STALENESS);
         try (CutLease lease = cuts.acquire(cutWanted).join()) {
             long[] cut = lease.cut().seqNos(index);
             List<PageRequest> requests = share(wanted.mostChanges(), from, cut);
             List<ChangePage.Read> pages = pages(wanted, requests, charge);
             List<FeedPosition> next = pages.stream().map(ChangePage.Read::next).toList();
-            boolean isWhole = IntStream.range(0, cut.length).allMatch(shard -> next.get(shard).afterSeqNo() == cut[shard]);
-            return new Page(pages, new FeedCursor(index.uuid(), index.epoch(), lease.cut().id(), next), isWhole, cut);
+            boolean isWhole = IntStream.range(0, cut.length)
+                    .allMatch(shard -> next.get(shard).afterSeqNo() == cut[shard]);
+            return new Page(
+                    pages,
+                    new FeedCursor(index.uuid(), index.epoch(), lease.cut().id(), next),
+                    isWhole,
+                    cut);
         }
     }
 
     /** Ends a named feed's hold on deletes, if it has one. */
     public void release(IndexInfo index, String feed) {
         Write.KeepDeletes end = new Write.KeepDeletes(feed, Optional.empty());
-        inEachGroup(requireReadable(index), group -> calls.keepDeletes(index, group, byShard(shardsOf(group), _ -> end)));
+        inEachGroup(
+                requireReadable(index), group -> calls.keepDeletes(index, group, byShard(shardsOf(group), _ -> end)));
     }
 
     private static IndexInfo requireReadable(IndexInfo index) {
         if (!WireLevel.allows(9)) {
-            throw ErrorCode.UNSUPPORTED.error("the feed of changes needs a finished upgrade: cutline admin finish-upgrade");
+            throw ErrorCode.UNSUPPORTED.error(
+                    "the feed of changes needs a finished upgrade: cutline admin finish-upgrade");
         }
         if (!index.open()) {
             throw index.notOpen();
@@ -90,16 +98,22 @@ public final class ChangeFeed {
     }
 
     private FeedCursor beginning(IndexInfo index) {
-        List<FeedPosition> shards = inEachGroup(index, group -> calls.begin(index, group)).stream().flatMap(List::stream).toList();
+        List<FeedPosition> shards = inEachGroup(index, group -> calls.begin(index, group)).stream()
+                .flatMap(List::stream)
+                .toList();
         return new FeedCursor(index.uuid(), index.epoch(), 0, shards);
     }
 
     /** The shards that are furthest behind come first. A long copy then reads few shards for each page, and much of each. */
     private static List<PageRequest> share(int mostChanges, FeedCursor from, long[] cut) {
-        IntFunction<Long> backlog = shard -> Math.max(0, cut[shard] - from.shards().get(shard).afterSeqNo());
+        IntFunction<Long> backlog =
+                shard -> Math.max(0, cut[shard] - from.shards().get(shard).afterSeqNo());
         PageRequest[] requests = new PageRequest[cut.length];
         int left = mostChanges;
-        for (int shard : IntStream.range(0, cut.length).boxed().sorted(Comparator.comparing(each -> -backlog.apply(each))).toList()) {
+        for (int shard : IntStream.range(0, cut.length)
+                .boxed()
+                .sorted(Comparator.comparing(each -> -backlog.apply(each)))
+                .toList()) {
             int most = (int) Math.min(left, backlog.apply(shard));
             requests[shard] = new PageRequest(shard, from.shards().get(shard), cut[shard], most);
             left -= most;
@@ -109,41 +123,55 @@ public final class ChangeFeed {
 
     private List<ChangePage.Read> pages(Wanted wanted, List<PageRequest> requests, LongConsumer charge) {
         IndexInfo index = wanted.index();
-        long changes = Math.max(1, requests.stream().mapToLong(PageRequest::mostChanges).sum());
+        long changes = Math.max(
+                1, requests.stream().mapToLong(PageRequest::mostChanges).sum());
         Function<GroupInfo, Operation.ReadChanges> reads = group -> {
             List<PageRequest> own = shardsOf(group).stream().map(requests::get).toList();
             long most = own.stream().mapToLong(PageRequest::mostChanges).sum();
             int bytes = most == 0 ? 0 : (int) Math.max(LEAST_BYTES_OF_A_GROUP, PAGE_BYTES * most / changes);
             return new Operation.ReadChanges(own, bytes, wanted.feed());
         };
-        charge.accept(index.groups().stream().map(reads).mapToLong(Operation.ReadChanges::mostBytes).sum());
+        charge.accept(index.groups().stream()
+                .map(reads)
+                .mapToLong(Operation.ReadChanges::mostBytes)
+                .sum());
         List<ChangePage.Read> pages = new ArrayList<>();
         inEachGroup(index, group -> read(index, group, reads.apply(group))).forEach(pages::addAll);
 
-        // A document that is wider than its group's share would stop its shard for good. One such is read with each page.
+        // A document that is wider than its group's share would stop its shard for good. One such is read with each
+        // page.
         IntStream.range(0, pages.size())
-                .filter(shard -> pages.get(shard).changes().isEmpty() && pages.get(shard).unfitBytes() > 0)
+                .filter(shard ->
+                        pages.get(shard).changes().isEmpty() && pages.get(shard).unfitBytes() > 0)
                 .boxed()
                 .max(Comparator.comparing(requests::get, Comparator.comparingInt(PageRequest::mostChanges)))
                 .ifPresent(shard -> {
                     int bytes = pages.get(shard).unfitBytes();
                     charge.accept(bytes);
                     var alone = new Operation.ReadChanges(List.of(requests.get(shard)), bytes, Optional.empty());
-                    pages.set(shard, read(index, index.groupOf(shard), alone).join().getFirst());
+                    pages.set(
+                            shard,
+                            read(index, index.groupOf(shard), alone).join().getFirst());
                 });
         return pages;
     }
 
     /** A hold moves only to what the follower has sent back, since it may ask for the same page again. */
-    private CompletableFuture<List<ChangePage.Read>> read(IndexInfo index, GroupInfo group, Operation.ReadChanges read) {
+    private CompletableFuture<List<ChangePage.Read>> read(
+            IndexInfo index, GroupInfo group, Operation.ReadChanges read) {
         return calls.read(index, group, read).thenCompose((Result.Changes result) -> {
-            List<ChangePage.Read> pages = result.pages().stream().map(page -> requireRead(index, page)).toList();
+            List<ChangePage.Read> pages = result.pages().stream()
+                    .map(page -> requireRead(index, page))
+                    .toList();
             if (result.dueToMove().isEmpty()) {
                 return CompletableFuture.completedFuture(pages);
             }
             IntFunction<Write.KeepDeletes> hold = shard -> new Write.KeepDeletes(
-                    read.feed().orElseThrow(), Optional.of(read.shards().get(shard - group.firstShard()).from().sinceMillis()));
-            return calls.keepDeletes(index, group, byShard(result.dueToMove(), hold)).thenApply(_ -> pages);
+                    read.feed().orElseThrow(),
+                    Optional.of(
+                            read.shards().get(shard - group.firstShard()).from().sinceMillis()));
+            return calls.keepDeletes(index, group, byShard(result.dueToMove(), hold))
+                    .thenApply(_ -> pages);
         });
     }
 
@@ -153,12 +181,15 @@ public final class ChangeFeed {
             case ChangePage.Forgotten _ ->
                 throw mustBeginAgain("[" + index.name() + "] no longer keeps the deletes since the position");
             case ChangePage.Unreadable _ ->
-                throw ErrorCode.CUT_UNAVAILABLE.error("a shard of [", index.name(), "] has just changed its leader: ask again");
+                throw ErrorCode.CUT_UNAVAILABLE.error(
+                        "a shard of [", index.name(), "] has just changed its leader: ask again");
         };
     }
 
     private static List<Integer> shardsOf(GroupInfo group) {
-        return IntStream.range(group.firstShard(), group.firstShard() + group.shardCount()).boxed().toList();
+        return IntStream.range(group.firstShard(), group.firstShard() + group.shardCount())
+                .boxed()
+                .toList();
     }
 
     private static <T> Map<Integer, T> byShard(List<Integer> shards, IntFunction<T> each) {
@@ -167,7 +198,10 @@ public final class ChangeFeed {
 
     /** In the order of the shards. */
     private static <T> List<T> inEachGroup(IndexInfo index, Function<GroupInfo, CompletableFuture<T>> call) {
-        List<CompletableFuture<T>> each = index.groups().stream().sorted(Comparator.comparingInt(GroupInfo::firstShard)).map(call).toList();
+        List<CompletableFuture<T>> each = index.groups().stream()
+                .sorted(Comparator.comparingInt(GroupInfo::firstShard))
+                .map(call)
+                .toList();
         CompletableFuture.allOf(each.toArray(CompletableFuture<?>[]::new)).join();
         return each.stream().map(CompletableFuture::join).toList();
     }

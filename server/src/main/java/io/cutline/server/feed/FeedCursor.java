@@ -24,7 +24,8 @@ public record FeedCursor(UUID index, int epoch, long cutId, List<FeedPosition> s
             throw ChangeFeed.mustBeginAgain("the position is in another index than today's [" + now.name() + "]");
         }
         if (epoch != now.epoch()) {
-            throw ChangeFeed.mustBeginAgain("a loss of writes to [" + now.name() + "] has been accepted since the position");
+            throw ChangeFeed.mustBeginAgain(
+                    "a loss of writes to [" + now.name() + "] has been accepted since the position");
         }
         if (shards.size() != now.settings().shards()) {
             throw malformed();

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutline.cluster.write.Documents;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.access.Right;
 import io.cutline.cut.Cuts;
 import io.cutline.metadata.IndexInfo;
 import io.cutline.server.feed.ChangeFeed;
@@ -17,7 +18,6 @@ import io.cutline.shard.feed.Change;
 import io.cutline.shard.feed.KeptDeletes;
 import java.io.IOException;
 import java.util.Optional;
-import io.cutline.core.access.Right;
 
 /** The feed of an index's changes. A named feed takes disk, so it needs the right to write as well as to read. */
 public final class FeedEndpoints {
@@ -34,7 +34,8 @@ public final class FeedEndpoints {
 
     public void addTo(Router router) {
         router.needing(Right.READ).add("POST", "/{index}/_changes", request -> page(request, Optional.empty()));
-        router.needing(Right.WRITE).add("POST", "/{index}/_changes/{feed}", request -> page(request, Optional.of(nameIn(request))));
+        router.needing(Right.WRITE)
+                .add("POST", "/{index}/_changes/{feed}", request -> page(request, Optional.of(nameIn(request))));
         router.needing(Right.WRITE).audited().add("DELETE", "/{index}/_changes/{feed}", this::release);
     }
 
@@ -60,7 +61,9 @@ public final class FeedEndpoints {
     private Reply page(Request request, Optional<String> name) {
         ObjectNode body = request.json();
         Json.allowOnly(body, "a request for changes", "after", "size", "explain_cut");
-        Optional<FeedCursor> after = Optional.ofNullable(body.get("after")).filter(text -> !text.isNull()).map(text -> FeedCursor.decode(text.asText()));
+        Optional<FeedCursor> after = Optional.ofNullable(body.get("after"))
+                .filter(text -> !text.isNull())
+                .map(text -> FeedCursor.decode(text.asText()));
         JsonNode explain = body.path("explain_cut");
         if (!explain.isMissingNode() && !explain.isBoolean()) {
             throw ErrorCode.BAD_REQUEST.error("[explain_cut] must be true or false");

@@ -46,7 +46,9 @@ public record KeptDeletes(Map<String, Long> holds, long droppedThroughMillis) {
 
     /** At an entry of this time, by which writers have ceased to see the tombstones up to {@code expiredThroughMillis}. */
     public KeptDeletes at(long nowMillis, long expiredThroughMillis) {
-        Map<String, Long> live = holds.isEmpty() ? holds : Maps.filterValues(holds, since -> since >= nowMillis - LONGEST_HOLD.toMillis());
+        Map<String, Long> live = holds.isEmpty()
+                ? holds
+                : Maps.filterValues(holds, since -> since >= nowMillis - LONGEST_HOLD.toMillis());
         long through = expiredThroughMillis;
         for (long since : live.values()) {
             through = Math.min(through, since - 1);
@@ -57,7 +59,9 @@ public record KeptDeletes(Map<String, Long> holds, long droppedThroughMillis) {
     /** Whether a feed's hold is missing, does not cover this position, or is far enough behind it to be worth an entry. */
     public boolean isDueToMove(String feed, FeedPosition position) {
         Long since = holds.get(feed);
-        return since == null || since > position.sinceMillis() || since < position.sinceMillis() - MOVE_EVERY.toMillis();
+        return since == null
+                || since > position.sinceMillis()
+                || since < position.sinceMillis() - MOVE_EVERY.toMillis();
     }
 
     /** @param sinceMillis empty to end the feed's hold */
@@ -65,14 +69,17 @@ public record KeptDeletes(Map<String, Long> holds, long droppedThroughMillis) {
         Map<String, Long> next = new TreeMap<>(holds);
         next.compute(checkName(feed), (_, _) -> sinceMillis.orElse(null));
         if (next.size() > MOST_FEEDS) {
-            throw ErrorCode.BAD_REQUEST.error("an index has ", MOST_FEEDS, " named feeds at most. Delete one of ", holds.keySet());
+            throw ErrorCode.BAD_REQUEST.error(
+                    "an index has ", MOST_FEEDS, " named feeds at most. Delete one of ", holds.keySet());
         }
         return new KeptDeletes(next, droppedThroughMillis);
     }
 
     public String encode() {
         return droppedThroughMillis
-                + holds.entrySet().stream().map(hold -> " " + hold.getKey() + " " + hold.getValue()).collect(Collectors.joining());
+                + holds.entrySet().stream()
+                        .map(hold -> " " + hold.getKey() + " " + hold.getValue())
+                        .collect(Collectors.joining());
     }
 
     public static KeptDeletes decode(String text) {

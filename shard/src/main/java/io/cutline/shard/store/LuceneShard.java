@@ -1,6 +1,5 @@
 package io.cutline.shard.store;
 
-import io.cutline.shard.feed.ShardFeed;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.memory.Turns;
 import io.cutline.shard.DeletedId;
@@ -11,6 +10,7 @@ import io.cutline.shard.ShardStore;
 import io.cutline.shard.Write;
 import io.cutline.shard.WriteResult;
 import io.cutline.shard.column.WarmSet;
+import io.cutline.shard.feed.ShardFeed;
 import io.cutline.shard.numbering.EpochFiles;
 import io.cutline.shard.numbering.ShardNumberings;
 import io.cutline.shard.part.LiveShard;

@@ -1,8 +1,8 @@
 package io.cutline.shard.store;
 
-import io.cutline.shard.feed.KeptDeletes;
 import io.cutline.shard.Pins;
 import io.cutline.shard.Shard;
+import io.cutline.shard.feed.KeptDeletes;
 import io.cutline.shard.numbering.Epochs;
 import java.time.Duration;
 
@@ -27,19 +27,42 @@ record Progress(
     static final Progress START = new Progress(-1, -1, 0, new LogClock(0, 0), -TOMBSTONE_MILLIS, Epochs.NONE);
 
     Progress(long logIndex, long maxSeqNo, long documents, LogClock clock, long expiredThroughMillis, Epochs epochs) {
-        this(logIndex, maxSeqNo, documents, clock, expiredThroughMillis, epochs, Pins.NONE, KeptDeletes.none(expiredThroughMillis));
+        this(
+                logIndex,
+                maxSeqNo,
+                documents,
+                clock,
+                expiredThroughMillis,
+                epochs,
+                Pins.NONE,
+                KeptDeletes.none(expiredThroughMillis));
     }
 
     /** @param keepDeletesMillis how long tombstones are to last, if that is longer than usual */
     Progress entering(Shard.Stamp stamp, long keepDeletesMillis) {
         LogClock now = clock.after(stamp.timeMillis());
         long expired = Math.max(expiredThroughMillis, now.millis() - Math.max(TOMBSTONE_MILLIS, keepDeletesMillis));
-        return new Progress(stamp.logIndex(), maxSeqNo, documents, now, expired, epochs, pins, keptDeletes.at(now.millis(), expired));
+        return new Progress(
+                stamp.logIndex(),
+                maxSeqNo,
+                documents,
+                now,
+                expired,
+                epochs,
+                pins,
+                keptDeletes.at(now.millis(), expired));
     }
 
     Progress afterWrite(int documentsAdded) {
         return new Progress(
-                logIndex, maxSeqNo + 1, documents + documentsAdded, clock, expiredThroughMillis, epochs, pins, keptDeletes);
+                logIndex,
+                maxSeqNo + 1,
+                documents + documentsAdded,
+                clock,
+                expiredThroughMillis,
+                epochs,
+                pins,
+                keptDeletes);
     }
 
     Progress with(Epochs next) {

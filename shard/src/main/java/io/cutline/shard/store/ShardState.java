@@ -1,6 +1,5 @@
 package io.cutline.shard.store;
 
-import java.util.function.ToLongFunction;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.expr.value.PinnedZones;
 import io.cutline.core.expr.value.ZoneEdition;
@@ -24,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.ToLongFunction;
 import org.apache.lucene.index.DirectoryReader;
 
 /**
@@ -165,7 +165,8 @@ final class ShardState {
         return tombstones(fromSeqNo, most, then -> then.keptDeletes().droppedThroughMillis());
     }
 
-    private Tombstones tombstones(long fromSeqNo, int most, ToLongFunction<Progress> goneThroughMillis) throws IOException {
+    private Tombstones tombstones(long fromSeqNo, int most, ToLongFunction<Progress> goneThroughMillis)
+            throws IOException {
         View held;
         Progress then;
         long gone;

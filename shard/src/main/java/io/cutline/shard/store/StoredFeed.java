@@ -28,7 +28,10 @@ import java.util.Optional;
 /** Makes pages of changes by merging a scan of a shard's live rows with its tombstones. */
 record StoredFeed(LuceneShard shard, ShardState state, ColumnCache cache) implements ShardFeed {
     private static final ScanSpec ROWS = new ScanSpec(
-            List.of(Column.ID, Column.SEQ_NO, Column.VERSION, Column.SOURCE), Expr.TRUE, List.of(), List.of(0, 1, 2, 3));
+            List.of(Column.ID, Column.SEQ_NO, Column.VERSION, Column.SOURCE),
+            Expr.TRUE,
+            List.of(),
+            List.of(0, 1, 2, 3));
 
     @Override
     public FeedPosition beginning() {
@@ -53,8 +56,10 @@ record StoredFeed(LuceneShard shard, ShardState state, ColumnCache cache) implem
             }
             try (ShardReader reader = opened) {
                 // One more than fits, so that a page which has taken them all has missed none.
-                page.deletes.addAll(state.keptTombstones(from.afterSeqNo() + 1, request.mostChanges() + 1).found());
-                new ColumnScanner(ROWS, column -> cache.field(shard.settings().index(), column)).scan(reader, from.afterSeqNo(), page);
+                page.deletes.addAll(state.keptTombstones(from.afterSeqNo() + 1, request.mostChanges() + 1)
+                        .found());
+                new ColumnScanner(ROWS, column -> cache.field(shard.settings().index(), column))
+                        .scan(reader, from.afterSeqNo(), page);
                 page.takeDeletesThrough(request.cutSeqNo());
             }
         }
@@ -63,8 +68,11 @@ record StoredFeed(LuceneShard shard, ShardState state, ColumnCache cache) implem
         if (from.sinceMillis() <= next.then().keptDeletes().droppedThroughMillis()) {
             return new ChangePage.Forgotten();
         }
-        long since = next.found().isEmpty() ? next.then().clock().millis() : next.found().getFirst().deletedAtMillis();
-        return new ChangePage.Read(page.changes, new FeedPosition(page.throughSeqNo, from.firstSeqNo(), since), page.unfitBytes);
+        long since = next.found().isEmpty()
+                ? next.then().clock().millis()
+                : next.found().getFirst().deletedAtMillis();
+        return new ChangePage.Read(
+                page.changes, new FeedPosition(page.throughSeqNo, from.firstSeqNo(), since), page.unfitBytes);
     }
 
     /** It reaches the cut, unless a change finds no room. Then it ends just before that one. */
@@ -106,7 +114,8 @@ record StoredFeed(LuceneShard shard, ShardState state, ColumnCache cache) implem
         void takeDeletesThrough(long seqNo) {
             while (!deletes.isEmpty() && deletes.getFirst().version().seqNo() <= seqNo) {
                 Newest.Tombstone delete = deletes.removeFirst();
-                take(new Change(delete.id(), delete.version().seqNo(), delete.version().number(), Optional.empty()));
+                take(new Change(
+                        delete.id(), delete.version().seqNo(), delete.version().number(), Optional.empty()));
             }
         }
 

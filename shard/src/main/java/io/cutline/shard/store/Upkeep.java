@@ -97,8 +97,11 @@ final class Upkeep {
                 commit();
                 return true;
             }
-            boolean merged =
-                    writer.merge(acquired.get().segments(), floorOf(durable), durable.keptDeletes().droppedThroughMillis(), pinned);
+            boolean merged = writer.merge(
+                    acquired.get().segments(),
+                    floorOf(durable),
+                    durable.keptDeletes().droppedThroughMillis(),
+                    pinned);
             if (merged) {
                 try (Deferrable.Hold _ = Deferrable.lock(lock)) {
                     requireNoHalfFlush();

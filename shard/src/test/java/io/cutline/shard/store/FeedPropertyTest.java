@@ -142,8 +142,13 @@ class FeedPropertyTest {
                 ChangePage.Read read = (ChangePage.Read) page;
                 assertThat(read.changes()).hasSizeLessThanOrEqualTo(most);
                 for (Change change : read.changes()) {
-                    assertThat(change.seqNo()).isBetween(position.afterSeqNo() + 1, read.next().afterSeqNo());
-                    copy.compute(change.id(), (_, _) -> change.source().map(json -> text(change.version(), json)).orElse(null));
+                    assertThat(change.seqNo())
+                            .isBetween(position.afterSeqNo() + 1, read.next().afterSeqNo());
+                    copy.compute(
+                            change.id(),
+                            (_, _) -> change.source()
+                                    .map(json -> text(change.version(), json))
+                                    .orElse(null));
                 }
                 position = read.next();
                 if (position.afterSeqNo() == cut) {
@@ -158,7 +163,8 @@ class FeedPropertyTest {
 
     private void write(Random random) throws IOException {
         log(random.ints(random.nextInt(5), 0, IDS)
-                .mapToObj(id -> random.nextInt(3) == 0 ? delete("d" + id) : OneShard.document("d" + id, random.nextLong()))
+                .mapToObj(id ->
+                        random.nextInt(3) == 0 ? delete("d" + id) : OneShard.document("d" + id, random.nextLong()))
                 .toList());
     }
 
@@ -173,7 +179,8 @@ class FeedPropertyTest {
 
         assertThat(replicas[0].shard.get("d1")).isEqualTo(new Lookup.Missing());
         assertThat(replicas[0].shard.tombstones(0, 10)).isEmpty();
-        assertThat(((ChangePage.Read) readAll(position)).changes()).containsExactly(new Change("d1", 1, 2, Optional.empty()));
+        assertThat(((ChangePage.Read) readAll(position)).changes())
+                .containsExactly(new Change("d1", 1, 2, Optional.empty()));
     }
 
     @ParameterizedTest

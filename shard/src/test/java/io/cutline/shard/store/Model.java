@@ -129,8 +129,12 @@ final class Model {
             case Write.Index index -> index.external();
             case Write.Create create -> create.external();
             case Write.Delete delete -> delete.external();
-            case Write.Update _, Write.UpdateBySpelling _, Write.Renumber _, Write.Pinning _, Write.PinZones _, Write.KeepDeletes _ ->
-                Optional.empty();
+            case Write.Update _,
+                    Write.UpdateBySpelling _,
+                    Write.Renumber _,
+                    Write.Pinning _,
+                    Write.PinZones _,
+                    Write.KeepDeletes _ -> Optional.empty();
         };
         if (external.isPresent() && version(id).isPresent()) {
             long least = version(id).orElseThrow().number() + (external.get().orEqual() ? 0 : 1);
