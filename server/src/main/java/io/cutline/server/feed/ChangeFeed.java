@@ -112,7 +112,7 @@ public final class ChangeFeed {
         int left = mostChanges;
         for (int shard : IntStream.range(0, cut.length)
                 .boxed()
-                .sorted(Comparator.comparing(each -> -backlog.apply(each)))
+                .sorted(Comparator.comparingLong(each -> -backlog.apply(each)))
                 .toList()) {
             int most = (int) Math.min(left, backlog.apply(shard));
             requests[shard] = new PageRequest(shard, from.shards().get(shard), cut[shard], most);
