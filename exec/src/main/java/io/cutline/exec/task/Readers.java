@@ -2,7 +2,9 @@ package io.cutline.exec.task;
 
 import io.cutline.cluster.data.LocalShards;
 import io.cutline.core.data.Column;
+import io.cutline.plan.algebra.Lists;
 import io.cutline.plan.physical.ShardCursor;
+import io.cutline.shard.CutReaders;
 import io.cutline.shard.Misfit;
 import io.cutline.shard.Shard;
 import io.cutline.shard.ShardReader;
@@ -24,9 +26,9 @@ final class Readers implements AutoCloseable {
     private static final Duration WAIT = Duration.ofMillis(1);
 
     /** A shard that is open, and how far its scan has come. */
-    record Position(ShardCursor cursor, ShardReader reader, long documents) {
+    record Position(ShardCursor cursor, ShardReader reader, long documents, Readers owner) {
         Position at(ShardCursor moved) {
-            return new Position(moved, reader, documents);
+            return new Position(moved, reader, documents, owner);
         }
     }
 
@@ -42,6 +44,7 @@ final class Readers implements AutoCloseable {
     /** The fields that have no misfit here. To ask each shard again would cost as much as opening it. */
     private final Set<Column> fitting = ConcurrentHashMap.newKeySet();
 
+    private CutReaders all;
     private int waits;
 
     private Readers() {}
@@ -55,11 +58,28 @@ final class Readers implements AutoCloseable {
                                 shard -> readers.open(shard, cursor, target.pin()),
                                 () -> readers.refuse(cursor, ScanReply.Reason.NO_TRUSTED_REPLICA));
             }
+            readers.all = new CutReaders(Lists.map(readers.opened, Position::reader));
             return readers;
         } catch (RuntimeException | Error e) {
             readers.close();
             throw e;
         }
+    }
+
+    /** The readers of some positions of one request. If those are all of them, the list is the one that every request shares. */
+    @SuppressWarnings("ReferenceEquality")
+    static List<ShardReader> of(List<Position> some) {
+        if (!some.isEmpty()) {
+            CutReaders all = some.getFirst().owner.all;
+            int same = 0;
+            while (some.size() == all.size() && same < all.size() && some.get(same).reader == all.get(same)) {
+                same++;
+            }
+            if (same == all.size()) {
+                return all;
+            }
+        }
+        return Lists.map(some, Position::reader);
     }
 
     /** Whether the replicas that these were opened on are still here, and trusted. A group's shards come and go together. */
@@ -103,7 +123,7 @@ final class Readers implements AutoCloseable {
                 : shard.openReader(cursor.cutSeqNo());
         switch (outcome) {
             case Shard.Opened.Ready(var reader) -> {
-                opened.add(new Position(cursor, reader, pin.isPresent() ? reader.rows() : shard.count()));
+                opened.add(new Position(cursor, reader, pin.isPresent() ? reader.rows() : shard.count(), this));
                 witnesses.computeIfAbsent(reader.group(), _ -> new Witness(cursor.shard(), shard));
             }
             case Shard.Opened.Behind _ -> refuse(cursor, ScanReply.Reason.BEHIND);

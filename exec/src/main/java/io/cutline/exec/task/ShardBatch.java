@@ -114,7 +114,7 @@ record ShardBatch(List<Readers.Position> shards) {
     }
 
     List<ShardReader> readers() {
-        return shards.stream().map(Readers.Position::reader).toList();
+        return Readers.of(shards);
     }
 
     Sample sample(Scanner scanner) {

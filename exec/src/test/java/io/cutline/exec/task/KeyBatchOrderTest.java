@@ -25,7 +25,8 @@ class KeyBatchOrderTest {
     @Test
     void inWhateverOrderBatchesEndEachCountsOrRemainsButNotBoth() {
         RandomGenerator random = new SplittableRandom(1);
-        ShardBatch first = new ShardBatch(List.of(new Readers.Position(new ShardCursor(0, 9, FIRST, -1), null, 1)));
+        ShardBatch first =
+                new ShardBatch(List.of(new Readers.Position(new ShardCursor(0, 9, FIRST, -1), null, 1, null)));
         for (int round = 0; round < 2000; round++) {
             List<ShardBatch> all = first.byKeyBatch(BATCHES);
             List<ShardBatch> begun = new ArrayList<>(all.subList(0, random.nextInt(1, all.size() + 1)));
