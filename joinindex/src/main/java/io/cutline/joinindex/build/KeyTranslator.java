@@ -1,5 +1,7 @@
 package io.cutline.joinindex.build;
 
+import io.cutline.joinindex.slab.KeyOrder;
+import io.cutline.joinindex.slab.KeyClasses;
 import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.cpu.Effort;
 import io.cutline.joinindex.slab.Homes;
@@ -95,12 +97,12 @@ public final class KeyTranslator {
     private final Workshop workshop;
     private final Consumer<KeyTranslator> makeRoom;
     private final List<List<Lesson>> byShard;
+    private final LinkKeeper links;
 
     /** Ends with the questions that are being asked, or are about to be. Null while there are none. */
     private CompletableFuture<Void> round;
 
-    private Link link;
-    private boolean linkIsFilled;
+    
     private long usedAtTick;
     private boolean full;
     private long fullAtTick;
@@ -119,6 +121,7 @@ public final class KeyTranslator {
         this.source = source;
         this.workshop = workshop;
         this.makeRoom = makeRoom;
+ links = new LinkKeeper(new Stored(field, ids.dictionary()), ids);
         field.stillLearntAt(workshop.tick());
         byShard = Stream.<List<Lesson>>generate(ArrayList::new)
                 .limit(origin.shards())
@@ -403,40 +406,31 @@ public final class KeyTranslator {
         return full;
     }
 
+    /** The classes that rows should lie by. */
+    Optional<KeyClasses> classes() {
+        return Optional.empty();
+    }
+
+    KeyOrder order() {
+        return new KeyOrder(current(), classes());
+    }
+
     /** Homes for a further join by this column. */
-    public synchronized Link link() {
-        link = link == null ? linkBy(new Homes(origin.shards(), 1), null) : link;
-        return link;
+    public Link link() {
+        return links.link();
     }
 
-    private Link linkBy(Homes homes, Link earlier) {
-        return new Link(new Stored(field, ids.dictionary()), ids, homes, earlier);
+    Optional<Link> filledLink() {
+        return links.filledLink();
     }
 
-    /** The same, once all the keys that had numbers have had their homes there. Only then does it pay to store rows' homes. */
-    synchronized Optional<Link> filledLink() {
-        return linkIsFilled ? Optional.of(link) : Optional.empty();
+    boolean isLinkDue() {
+        return !isStarting() && links.isDue(order());
     }
 
-    synchronized boolean isLinkDue() {
-        return !isStarting()
-                && !(linkIsFilled && link.homes().notFollowed(current()).isEmpty());
-    }
-
-    /** Makes a link in the order of the current epochs, if one is due. It may take a second. */
     void renewLink() {
         if (isLinkDue()) {
-            Homes homes = new Homes(origin.shards(), 1);
-            homes.expect(ids.size());
-            for (LearntNumbers numbers : current()) {
-                CpuScheduler.checkpoint();
-                homes.place(numbers);
-            }
-            Link fresh = linkBy(homes, filledLink().orElse(null));
-            synchronized (this) {
-                link = fresh;
-                linkIsFilled = true;
-            }
+            links.renew(order());
         }
     }
 
@@ -480,7 +474,7 @@ public final class KeyTranslator {
 
     synchronized long heapBytes() {
         return ids.heapBytes()
-                + (link == null ? 0 : link.homes().heapBytes())
+                + link().homes().heapBytes()
                 + lessons().mapToLong(LearntNumbers::bytes).sum();
     }
 

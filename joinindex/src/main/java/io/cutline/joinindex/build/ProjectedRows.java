@@ -1,5 +1,6 @@
 package io.cutline.joinindex.build;
 
+import java.util.Optional;
 import io.cutline.joinindex.slab.Homes;
 import io.cutline.joinindex.slab.Sight;
 import io.cutline.joinindex.slab.Slabs;
@@ -27,9 +28,9 @@ public record ProjectedRows(
         Map<SharedField, Stored> columns,
         KeyIds ids)
         implements AutoCloseable {
-    /** Says what a scan wants of a projection. It is called once that has the readers' writes, and again if homes have moved meanwhile. */
+    /** Says what a scan wants of a projection. It is called once that has the readers' writes, and again if homes have moved meanwhile. Empty declines. */
     public interface Search {
-        Sought in(Homes homes, KeyIds ids);
+        Optional<Sought> in(Homes homes, KeyIds ids);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.cutline.joinindex.build;
 
+import io.cutline.joinindex.slab.NumberDirectory;
 import com.google.common.collect.Lists;
 import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.cpu.Effort;
@@ -48,18 +49,6 @@ import org.slf4j.LoggerFactory;
 final class Projection implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Projection.class);
 
-    /** Keys with no number get a slab for so many rows, until there are {@link #MANY_SLABS}. */
-    private static final int ROWS_PER_SMALL_SLAB = 1 << 16;
-
-    private static final int ROWS_PER_LARGE_SLAB = 1 << 22;
-    private static final int MANY_SLABS = 64;
-
-    /** In a join index, one row in this many is expected to have such a key, though all may. */
-    private static final int ROWS_PER_UNNUMBERED = 1024;
-
-    /** It is laid out afresh once it would get this many times as many slabs. */
-    private static final int MOST_GROWTH = 8;
-
     /** The writes since its runs may take one part in this many of the budget for columns. Beyond half of that, old readers give way. */
     private static final int FOLLOWED_SHARE = 4;
 
@@ -73,6 +62,7 @@ final class Projection implements AutoCloseable {
 
     private final PartRows source;
     private final Slabs slabs;
+    private final NumberDirectory numbers;
 
     private final ColumnCache cache;
     private volatile Map<LiveShard, Member> members = Map.of();
@@ -80,25 +70,19 @@ final class Projection implements AutoCloseable {
     /** The ends of the last rounds, the newest first. Nearly every cut has passed the second, which is a second or two ago. */
     private volatile List<Sight> rounds = Collections.nCopies(2, new Sight(new long[0], 0));
 
-    Projection(SharedField key, KeyIds ids, Slabs slabs, ColumnCache cache) {
+    /** @param originShards 0 if it has no origin */
+    Projection(SharedField key, KeyIds ids, Slabs slabs, int originShards, ColumnCache cache) {
+ numbers = new NumberDirectory(originShards);
         this.source = new PartRows(key, ids);
         this.slabs = slabs;
         this.cache = cache;
     }
 
-    /** @param originShards 0 if it has no origin */
-    static int unnumberedSlabs(long allRows, int originShards) {
-        long rows = originShards == 0 ? allRows : allRows / ROWS_PER_UNNUMBERED;
-        return (int) Math.max(
-                Math.clamp(rows / ROWS_PER_SMALL_SLAB, 1, MANY_SLABS),
-                allRows / (originShards == 0 ? ROWS_PER_LARGE_SLAB : 4 * ROWS_PER_LARGE_SLAB));
-    }
+    NumberDirectory numbers() {
+ return numbers;
+}
 
-    boolean isOutgrownBy(long rows) {
-        return slabs.homes().shards() == 0 && unnumberedSlabs(rows, 0) >= MOST_GROWTH * slabs.count();
-    }
-
-    Slabs slabs() {
+Slabs slabs() {
         return slabs;
     }
 
@@ -166,8 +150,8 @@ final class Projection implements AutoCloseable {
             held.get().close();
             return Optional.empty();
         }
-        List<Integer> numbers = Lists.transform(read, member -> member.number);
-        return held.map(found -> new ProjectedRows(found, sight, numbers, others, columns.get(), ids()));
+        List<Integer> theirs = Lists.transform(read, member -> member.number);
+        return held.map(found -> new ProjectedRows(found, sight, theirs, others, columns.get(), ids()));
     }
 
     /** Members mostly share one list of columns, which it need look through only once. */
@@ -423,7 +407,7 @@ final class Projection implements AutoCloseable {
     long heapBytes() {
         return slabs.followedBytes()
                 + slabs.homes().heapBytes()
-                + (slabs.homes().shards() == 0 ? ids().heapBytes() : 0);
+                + numbers.heapBytes() + (slabs.homes().orderedSlabs() == 0 ? ids().heapBytes() : 0);
     }
 
     /** Frees each slab as soon as no scan is reading it. */

@@ -455,7 +455,7 @@ final class ProjectionDemand {
     synchronized void schedule() {
         pressed = large
                 && (!keeper.serves()
-                        || keeper.lagsBehindEpochs()
+                        || keeper.lagsBehindOrigin()
                         || keeper.projection().filter(Projection::isCrowded).isPresent());
         if (scheduled || forgotten || working.isLocked()) {
             return;
@@ -470,7 +470,7 @@ final class ProjectionDemand {
         boolean canWait = large
                 && !workshop.mode().isForced()
                 && (!builds || keeper.serves())
-                && !keeper.lagsBehindEpochs()
+                && !keeper.lagsBehindOrigin()
                 && keeper.projection().filter(Projection::isCrowded).isEmpty();
         int threads = builds && large && !canWait ? threadsFor(rows) : 1;
         scheduled = true;

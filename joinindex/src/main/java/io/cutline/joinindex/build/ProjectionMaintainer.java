@@ -1,5 +1,6 @@
 package io.cutline.joinindex.build;
 
+import io.cutline.joinindex.slab.KeyOrder;
 import com.google.common.collect.Lists;
 import io.cutline.core.data.Column;
 import io.cutline.joinindex.slab.Aids;
@@ -32,7 +33,7 @@ import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
 
 /**
- * Builds one projection, and keeps its slabs fit: with the node's shards and the wanted columns, in the origin's current epochs, and
+ * Builds one projection, and keeps its slabs fit: with the node's shards and the wanted columns, in the order of the origin's keys, and
  * with few writes beside their runs. Any thread may ask what is due. The work is for one at a time.
  */
 final class ProjectionMaintainer {
@@ -45,7 +46,8 @@ final class ProjectionMaintainer {
     private static final int BYTES_PER_TEXT = 6;
 
     private static final int FEW_KEYWORDS = 1 << 16;
-    private static final int MOST_LAGGING_SLABS = 2;
+    private static final int MOST_LAGGING_SHARDS = 2;
+    private static final int MOST_LAGGING_CHANGES = 1 << 14;
     private static final int REWRITTEN_SHARE = 16;
     private static final int TICKS_AFTER_FAILURE = 30;
     private static final int TICKS_AFTER_OVERRUN = 4;
@@ -130,7 +132,13 @@ final class ProjectionMaintainer {
     /** Empty unless it can be given what it lacks. */
     private Optional<Projection> sound(long rows) {
         return projection()
-                .filter(kept -> Objects.equals(kept.ids().dictionary(), key.dictionary()) && !kept.isOutgrownBy(rows));
+                .filter(kept -> Objects.equals(kept.ids().dictionary(), key.dictionary()) && !isOutgrown(kept.slabs().homes(), rows));
+    }
+
+    /** Whether its rows are better laid out afresh. */
+    private boolean isOutgrown(Homes homes, long rows) {
+ KeyOrder order = order();
+ return SlabCounts.of(rows, learner != null, order.keys()).dwarf(homes) || homes.isScatteredFor(order);
     }
 
     private static List<LiveShard> lacking(Projection kept, List<LiveShard> shards, List<Stored> columns) {
@@ -233,7 +241,7 @@ final class ProjectionMaintainer {
             extend(kept.get(), lacking(kept.get(), shards, columns), start, columns, crew);
         } else {
             requireRoom(rows * (BYTES_PER_ROW + bytesOf(columns)));
-            Projection fresh = create(rows);
+            Projection fresh = create(rows, crew.checkpoint());
             try {
                 admit(fresh, shards, start, columns, crew);
             } catch (RuntimeException | Error e) {
@@ -286,13 +294,33 @@ final class ProjectionMaintainer {
     }
 
     /** An empty one, for about so many rows. */
-    Projection create(long rows) {
+    Projection create(long rows, Runnable checkpoint) {
         KeyIds ids = learner == null ? new KeyIds(key, workshop.cache()) : learner.ids();
-        int originShards = learner == null ? 0 : learner.origin().shards();
-        Homes homes = new Homes(originShards, Projection.unnumberedSlabs(rows, originShards));
-        homes.expect(learner == null ? 0 : ids.size());
-        epochs().forEach(homes::place);
-        return new Projection(key, ids, new Slabs(homes, workshop.pool(), workshop.cache()), workshop.cache());
+        KeyOrder order = order();
+        SlabCounts slabs = SlabCounts.of(rows, learner != null, order.keys());
+        Homes homes = learner == null
+                ? new Homes(0, slabs.plain())
+                : Homes.inOrder(order, slabs.ordered(), slabs.plain(), true, checkpoint);
+        return over(new Slabs(homes, workshop.pool(), workshop.cache()), ids, checkpoint);
+    }
+
+    /** One with these slabs and no members. It frees them if it fails. */
+    Projection over(Slabs slabs, KeyIds ids, Runnable checkpoint) {
+        var fresh = new Projection(key, ids, slabs, learner == null ? 0 : learner.origin().shards(), workshop.cache());
+        try {
+            follow(fresh, checkpoint);
+            return fresh;
+        } catch (RuntimeException | Error e) {
+            fresh.close();
+            throw e;
+        }
+    }
+
+    /** Takes in the origin's new epochs and changes of class. No row moves. */
+    private void follow(Projection kept, Runnable checkpoint) {
+        KeyOrder order = order();
+        kept.slabs().homes().follow(order, checkpoint);
+        kept.numbers().follow(order.numberings(), learner == null ? 0 : kept.ids().size(), checkpoint);
     }
 
     /** Shards that join again have their rows twice for a while, so they take turns where room is short. */
@@ -392,21 +420,23 @@ final class ProjectionMaintainer {
         }
     }
 
-    private List<LearntNumbers> epochs() {
-        return learner == null ? List.of() : learner.current();
-    }
+    private KeyOrder order() {
+ return learner == null ? KeyOrder.NONE : learner.order();
+}
 
-    /** Has members give up the fields that are not wanted, and plans how slabs would be written. */
+/** Has members give up the fields that are not wanted, and plans how slabs would be written. */
     private Rewrite plan(Projection kept, Runnable checkpoint) {
         List<SharedField> fields = wanted.columns().stream().map(Stored::field).toList();
         kept.members().forEach(member -> member.keepColumns(column -> fields.contains(column.field())));
         return kept.plan(List.of(), wanted.aids(), checkpoint);
     }
 
-    /** Whether several slabs are in epochs that their origins will soon drop, or have. Keys are then slow to locate. */
-    boolean lagsBehindEpochs() {
+    /** Whether it follows several epochs that the origin will soon drop, or is far behind the classes. Joins are then slow. */
+    boolean lagsBehindOrigin() {
+        KeyOrder order = order();
         return projection()
-                .filter(kept -> kept.slabs().homes().notFollowed(epochs()).size() > MOST_LAGGING_SLABS)
+                .filter(kept -> kept.numbers().notFollowed(order.numberings()).size() > MOST_LAGGING_SHARDS
+                        || order.classes().map(kept.slabs().homes()::lagBehind).orElse(0L) > MOST_LAGGING_CHANGES)
                 .isPresent();
     }
 
@@ -415,8 +445,8 @@ final class ProjectionMaintainer {
                 .filter(kept -> {
                     Slabs slabs = kept.slabs();
                     Rewrite rewrite = plan(kept, () -> {});
-                    boolean worn = !slabs.homes().notFollowed(epochs()).isEmpty()
-                            || slabs.hasKeysToMove()
+                    KeyOrder order = order();
+ boolean worn = !kept.numbers().notFollowed(order.numberings()).isEmpty() || slabs.homes().lagsBehind(order)
                             || IntStream.range(0, slabs.count()).anyMatch(slab -> slabs.isDue(slab, rewrite));
                     boolean unaided =
                             wanted.links().stream().anyMatch(KeyTranslator::isLinkDue) || !slabs.have(rewrite.aids());
@@ -430,12 +460,11 @@ final class ProjectionMaintainer {
         projection().ifPresent(kept -> {
             Slabs slabs = kept.slabs();
             Rewrite rewrite = plan(kept, checkpoint);
-            epochs().forEach(slabs.homes()::place);
-            slabs.homes().notFollowed(epochs()).forEach(next -> slabs.renumber(next, kept.settle(rewrite)));
-            slabs.moveKeys(checkpoint);
-            for (int slab = 0; slab < slabs.count(); slab++) {
+            follow(kept, checkpoint);
+for (int slab = 0; slab < slabs.count(); slab++) {
                 if (slabs.isDue(slab, rewrite)) {
                     slabs.merge(slab, kept.settle(rewrite));
+ follow(kept, checkpoint);
                 }
             }
         });

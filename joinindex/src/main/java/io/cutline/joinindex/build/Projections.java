@@ -345,7 +345,7 @@ public final class Projections implements AutoCloseable {
         return joined.values().stream()
                 .filter(demand -> demand.learner.origin().equals(origin))
                 .flatMap(demand -> demand.keeper.projection().stream())
-                .flatMap(kept -> kept.slabs().homes().locate(() -> findOnIdleCores(keys, kept.ids())).stream())
+                .flatMap(kept -> kept.numbers().locate(() -> findOnIdleCores(keys, kept.ids())).stream())
                 .findFirst();
     }
 

@@ -162,13 +162,8 @@ final class Restore implements AutoCloseable {
                     files.put(Save.contentOf(image), rows.slabs().get(slab).run());
                     return image;
                 });
-                List<LearntNumbers> layout = Arrays.stream(rows.layout())
-                        .mapToObj(followed -> followed < 0
-                                ? null
-                                : numberings.get(join.driving()).get(followed))
-                        .toList();
                 slabs.put(
-                        position, Slabs.of(images, layout, ids.get(join.driving()), workshop.pool(), workshop.cache()));
+                        position, Slabs.of(images, rows.ordered().length, ids.get(join.driving()), workshop.pool(), workshop.cache()));
             });
         } catch (RuntimeException e) {
             whole = false;
@@ -224,7 +219,7 @@ final class Restore implements AutoCloseable {
 
     private Projection catchUp(
             ProjectionDemand demand, Slabs read, SavedIndex.SlabFiles rows, List<ShardFolder> shards, Crew crew) {
-        Projection projection = new Projection(demand.key, demand.learner.ids(), read, workshop.cache());
+        Projection projection = demand.keeper.over(read, demand.learner.ids(), crew.checkpoint());
         Map<LiveShard, SavedIndex.Shard> returning = new HashMap<>();
         for (SavedIndex.Shard member : rows.members()) {
             shards.stream()

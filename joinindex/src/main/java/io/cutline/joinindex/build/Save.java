@@ -1,5 +1,6 @@
 package io.cutline.joinindex.build;
 
+import java.util.stream.IntStream;
 import io.cutline.core.wire.Codec;
 import io.cutline.joinindex.slab.Blobs;
 import io.cutline.joinindex.slab.LearntNumbers;
@@ -54,7 +55,7 @@ final class Save implements AutoCloseable {
             ProjectionDemand demand,
             List<Member> members,
             Sight sight,
-            List<LearntNumbers> layout,
+            int orderedSlabs,
             List<SlabImage> slabs) {}
 
     private final Workshop workshop;
@@ -141,7 +142,7 @@ final class Save implements AutoCloseable {
                     .filter(member ->
                             member.columns().containsAll(slabs.getFirst().columns()))
                     .toList();
-            images.add(new Image(demand, whole, sight, kept.slabs().homes().layout(), slabs));
+            images.add(new Image(demand, whole, sight, kept.slabs().homes().orderedSlabs(), slabs));
         } else {
             slabs.forEach(SlabImage::close);
         }
@@ -230,7 +231,7 @@ final class Save implements AutoCloseable {
                 used.addAll(List.of(slabs.getLast().tail(), slabs.getLast().rest()));
             }
         }
-        List<LearntNumbers> followed = followed(image);
+        
         return new SavedIndex.SlabFiles(
                 image.slabs().getFirst().columns().stream()
                         .map(column -> new SavedIndex.Held(column.field().column(), column.isText()))
@@ -241,23 +242,13 @@ final class Save implements AutoCloseable {
                                 member.number,
                                 image.sight().of(member.number)))
                         .toList(),
-                image.layout().stream()
-                        .mapToInt(numbers -> numbers == null ? -1 : followed.indexOf(numbers))
-                        .toArray(),
-                slabs);
+                IntStream.range(0, image.orderedSlabs()).toArray(),
+slabs);
     }
 
-    private static List<LearntNumbers> followed(Image image) {
-        return image.layout().stream().filter(Objects::nonNull).toList();
-    }
-
-    /** The numberings that slabs follow come first. */
     private SavedIndex.Learnt write(KeyTranslator learner) throws IOException {
-        Set<LearntNumbers> all =
-                new LinkedHashSet<>(imageBy(learner).map(Save::followed).orElse(List.of()));
-        all.addAll(learner.current());
         List<SavedIndex.Numbers> numberings = new ArrayList<>();
-        for (LearntNumbers numbers : all) {
+        for (LearntNumbers numbers : learner.current()) {
             int sorted = numbers.name().sorted();
             long[] digests = numbers.digests();
             int count = sorted + digests.length - 1;

@@ -31,8 +31,8 @@ public record SavedIndex(UUID mark, int[] shards, List<Keywords> dictionaries, L
     public record Join(
             int driving, List<Integer> links, List<Column> read, List<Column> filtered, Optional<SlabFiles> rows) {}
 
-    /** @param layout by origin shard, the position of the numbering that its slab follows, or -1 */
-    public record SlabFiles(List<Held> columns, List<Shard> members, int[] layout, List<SavedSlab> slabs) {}
+    /** @param ordered the positions of the slabs whose keys lie in order, which are the first */
+    public record SlabFiles(List<Held> columns, List<Shard> members, int[] ordered, List<SavedSlab> slabs) {}
 
     public record Held(Column column, boolean asText) {}
 

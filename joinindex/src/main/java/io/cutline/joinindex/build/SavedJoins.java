@@ -40,7 +40,7 @@ final class SavedJoins implements AutoCloseable {
     /** New columns and shards come in bursts. */
     private static final int TICKS_AFTER_CHANGE = 5;
 
-    /** A wave has renumbered more than one slab in this many. */
+    /** A wave has renumbered more than one shard in this many. */
     private static final int WAVE_SHARE = 4;
 
     private static final int TICKS_AFTER_WAVE = 30;
@@ -332,7 +332,7 @@ final class SavedJoins implements AutoCloseable {
             }
         }
 
-        /** Whether a wave of renumbering has passed. A start would then have to learn those keys, and rewrite those slabs, under load. */
+        /** Whether a wave of renumbering has passed. A start would then have to learn those keys under load. */
         private boolean hasLeftSavedEpochs(List<ProjectionDemand> demands) {
             Set<NumberingName> now = epochsOf(demands);
             renumberedAtTick = now.equals(epochs) ? renumberedAtTick : workshop.tick();
@@ -344,9 +344,7 @@ final class SavedJoins implements AutoCloseable {
 
         private static Set<NumberingName> epochsOf(List<ProjectionDemand> demands) {
             return demands.stream()
-                    .flatMap(demand -> demand.keeper.projection().stream())
-                    .flatMap(kept -> kept.slabs().homes().layout().stream())
-                    .filter(Objects::nonNull)
+                    .flatMap(demand -> demand.learner.current().stream())
                     .map(LearntNumbers::name)
                     .collect(Collectors.toSet());
         }

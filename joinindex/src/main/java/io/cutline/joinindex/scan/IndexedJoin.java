@@ -1,5 +1,6 @@
 package io.cutline.joinindex.scan;
 
+import io.cutline.joinindex.slab.Homes;
 import io.cutline.core.data.Column;
 import io.cutline.core.expr.SortKey;
 import io.cutline.core.knob.Knob;
@@ -136,13 +137,7 @@ final class IndexedJoin implements JoinScanner {
         LongConsumer charge = more -> reservation.cover(bytes.addAndGet(more));
         IndexJoin driving = joins.getFirst();
         List<LearntNumbers> numbers = learnt.getFirst().numbers();
-        ProjectedRows.Search search = (homes, _) -> {
-            boolean once = driving.match() == IndexJoin.Match.ROW_ONCE;
-            charge.accept(Sought.bytesOf(homes, driving, numbers, once ? 0 : from, to) - bytes.get());
-            return once
-                    ? Sought.of(homes, driving, numbers, 0, to).firstsFrom(from)
-                    : Sought.of(homes, driving, numbers, from, to);
-        };
+        ProjectedRows.Search search = (homes, _) -> seek(driving, learnt.getFirst(), homes, from, to, charge);
         ProjectedRows projected = projections
                 .read(learnt.getFirst().learner(), readers, need, search)
                 .orElse(null);
@@ -174,6 +169,18 @@ final class IndexedJoin implements JoinScanner {
         }
     }
 
+    /** The members of one of the joins, from one place up to another. */
+    private Optional<Sought> seek(
+            IndexJoin join, Projections.Learnt learnt, Homes homes, int from, int to, LongConsumer charge) {
+        boolean once = join.match() == IndexJoin.Match.ROW_ONCE;
+        Sought.Care care = join.givesPlaces() || (once && from > 0)
+                ? Sought.Care.PLACES
+                : once ? Sought.Care.KEYS : Sought.Care.NONE;
+        Sought sought = new Sought(homes, care, join.column() != joins.getFirst().column(), charge);
+        sought.addNumbers(join, learnt.numbers(), once ? 0 : from, to);
+        return Optional.of(once ? sought.firstsFrom(from) : sought);
+    }
+
     /** Null if the projection does not hold some join's key by the ids that were learnt. */
     private List<FurtherJoins.Further> further(
             ProjectedRows projected, List<Projections.Learnt> learnt, LongConsumer charge) {
@@ -187,12 +194,14 @@ final class IndexedJoin implements JoinScanner {
             TagTable table = tables.get(i);
             // A table by an earlier link is still right.
             if (table == null || !table.link().column().equals(link.column())) {
-                charge.accept(Sought.bytesOf(link.homes(), join, learnt.get(i).numbers(), 0, join.size()));
-                Sought members =
-                        Sought.withHomes(link.homes(), join, learnt.get(i).numbers());
-                boolean once = join.match() == IndexJoin.Match.ROW_ONCE;
-                table = new TagTable(
-                        link, once ? members.firstsFrom(0) : members, join.givesPlaces(), this::chargeKept);
+                Projections.Learnt members = learnt.get(i);
+                table = link.homes()
+                        .consistently(() -> seek(join, members, link.homes(), 0, join.size(), charge), _ -> {})
+                        .map(sought -> new TagTable(link, sought, join.givesPlaces(), this::chargeKept))
+                        .orElse(null);
+                if (table == null) {
+                    return null;
+                }
                 tables.set(i, table);
             }
             further.add(new FurtherJoins.Further(table, join.match() == IndexJoin.Match.KEEP_UNMATCHED));

@@ -157,7 +157,7 @@ final class KeyedScan {
         return (homes, ids) -> {
             int[] sought = keys instanceof InList list ? list.values().idsIn(ids) : ((InBloomFilter) keys).idsIn(ids);
             reservation.cover(keys instanceof InList ? 0 : (long) BYTES_PER_SOUGHT_KEY * sought.length);
-            return Sought.ofIds(homes, sought);
+            return Optional.of(Sought.ofIds(homes, sought));
         };
     }
 

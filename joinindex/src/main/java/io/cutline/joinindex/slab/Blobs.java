@@ -28,7 +28,7 @@ public final class Blobs implements AutoCloseable {
     private static final String KIND = "CutlineJoinIndex";
 
     /** Files of any other are given up, and built again. */
-    private static final int VERSION = 3;
+    private static final int VERSION = 4;
 
     private static final int BYTES_AT_ONCE = 64 << 10;
 

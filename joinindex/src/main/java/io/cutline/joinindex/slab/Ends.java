@@ -109,9 +109,25 @@ final class Ends {
         int end = LONGS * count;
         long[] all = marks;
         for (int first = 0; first < end; first += LONGS) {
-            long where = all[first + ROW_AND_SLOT];
-            visitor.visit((int) where, (int) (where >>> Integer.SIZE), all[first + NAME], all[first + AT], (int)
-                    all[first + ROUND]);
+            visit(all, first, visitor);
+        }
+    }
+
+    private static void visit(long[] all, int first, Visitor visitor) {
+        long where = all[first + ROW_AND_SLOT];
+        visitor.visit((int) where, (int) (where >>> Integer.SIZE), all[first + NAME], all[first + AT], (int)
+                all[first + ROUND]);
+    }
+
+    /** Gives the row's mark, if it has one. Only for the thread that writes. */
+    void visit(int row, Visitor visitor) {
+        int word = 2 * (row >>> 6);
+        if (word < words.length && (words[word] >>> row & 1) != 0) {
+            int first = LONGS * (int) words[word + 1];
+            while ((int) marks[first + ROW_AND_SLOT] != row) {
+                first = LONGS * (int) marks[first + EARLIER];
+            }
+            visit(marks, first, visitor);
         }
     }
 

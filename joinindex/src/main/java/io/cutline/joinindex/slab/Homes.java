@@ -1,152 +1,166 @@
 package io.cutline.joinindex.slab;
 
 import io.cutline.core.cpu.CpuScheduler;
+import io.cutline.core.knob.Knob;
 import io.cutline.shard.join.KeyIds;
-import io.cutline.shard.join.NoRoomException;
-import io.cutline.shard.numbering.Extent;
-import io.cutline.shard.numbering.NumberSet;
-import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.concurrent.locks.StampedLock;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
-import org.apache.lucene.internal.hppc.IntHashSet;
-import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.internal.hppc.IntIntHashMap;
 
 /**
- * Each key's home: a slab and a slot of it, in one int. The slabs of the origin's shards come first.
+ * Where each key's rows lie: at its home, and perhaps at one copy of that. Each is an <i>address</i>, which is a slab and a slot of it
+ * in one int. The <i>ordered</i> slabs come first. The rest take keys as they come.
  *
- * <p>Thread-safe, and scans read it without a lock. A key that gets a home had no rows, so a scan may see that or not. A home moves
- * only while {@link Slabs} has scans try again.
+ * <p>Any thread may give a key its first home. That key had no rows, so a scan may see this or not. All other changes are for one
+ * thread at a time, and those that a scan could notice are made {@linkplain #change while scans try again}.
  */
 public final class Homes {
-    public static final int NONE = -1;
+    public static final int NONE = AddressTable.NONE;
 
-    /** Every join that has a new number waits for the lock, so it is held for only so many keys at a time. */
-    private static final int LISTED_AT_ONCE = 2048;
+    /** At most one key in this many has a copy. Where more are shared, their members point to their homes. */
+    private static final Knob KEYS_PER_COPY = new Knob("homes.keys_per_copy", 8, 1);
 
-    private final int shards;
-    private final int slotBits;
+    /** A scan that is disturbed looks again, so only so many changes are folded in at a time. */
+    private static final int FOLDED_AT_ONCE = 1024;
+
+    private static final int SAMPLED_NUMBERS = 1024;
+    private static final Knob FEW_KEYS = new Knob("homes.few_keys", 1 << 14, 8);
+    private static final double MOST_SHARE_APART = 1 / 3.0;
+    private static final int SLOTS_PER_WORN = 16;
+
+    private final int ordered;
+    private final AddressTable homes;
     private final AtomicReferenceArray<Slots> slots;
+    private final IntIntHashMap copies = new IntIntHashMap();
 
-    /** By id, plus one. The sign is that which the home's slab had when it was written. */
-    private volatile int[] homes = {};
+    /** The ids in {@link #copies}, which every row that is added asks for. */
+    private final GrowingBits copied = new GrowingBits();
 
-    /** By slab, 0 or the sign bit. It changes with each epoch. */
-    private final int[] signs;
+    private long mostCopies;
 
-    /** Null unless some homes are still written as they were before the last change of epoch. */
-    private volatile Adopted adopted;
+    private final StampedLock changing = new StampedLock();
 
-    private record Adopted(int slab, int sign, Slots before, Relayout relayout) {}
+    /** Null unless it follows some classes. */
+    private volatile Listing listing;
 
-    /** The ids that have, or have had, an alias. */
-    private final BitSet aliased = new BitSet();
+    /** The {@link #shareApart} that it began with, or a lower one since. A key's further numbers are apart in any layout. */
+    private volatile double leastApart = 1;
 
-    /** The slabs in which a key with an unnumbered home may have an alias. */
-    private final BitSet claimed = new BitSet();
-
-    /** @param unnumberedSlabs at least one */
-    public Homes(int shards, int unnumberedSlabs) {
-        this.shards = shards;
-        slots = new AtomicReferenceArray<>(shards + unnumberedSlabs);
-        signs = new int[slots.length()];
-        slotBits = Integer.numberOfLeadingZeros(slots.length()) - 1;
+    /** @param plainSlabs at least one */
+    public Homes(int orderedSlabs, int plainSlabs) {
+        ordered = orderedSlabs;
+        slots = new AtomicReferenceArray<>(orderedSlabs + plainSlabs);
+        homes = new AddressTable(slots.length());
         for (int slab = 0; slab < slots.length(); slab++) {
-            slots.set(slab, new Slots(null, new int[0]));
+            slots.set(slab, new Slots(new int[0]));
         }
     }
 
-    public int shards() {
-        return shards;
+    /** @param withCopies whether the second member of a key may have its rows too. They must then all be added afterwards */
+    public static Homes inOrder(
+            KeyOrder order, int orderedSlabs, int plainSlabs, boolean withCopies, Runnable checkpoint) {
+        Homes all = new Homes(orderedSlabs, plainSlabs);
+        int[][] dealt = order.deal(orderedSlabs, checkpoint);
+        all.homes.expect(order.classes().map(KeyClasses::keys).orElse(0));
+        for (int slab = 0; slab < orderedSlabs; slab++) {
+            all.homes.requireRoom(dealt[slab].length);
+            all.slots.set(slab, new Slots(dealt[slab]));
+        }
+        all.mostCopies = withCopies ? all.orderedSlots() / KEYS_PER_COPY.value() : 0;
+        for (int slab = 0; slab < orderedSlabs; slab++) {
+            checkpoint.run();
+            all.occupy(slab, _ -> true, all.mostCopies);
+        }
+        all.follow(order, checkpoint);
+        all.leastApart = all.shareApart(order);
+        return all;
+    }
+
+    /** As they were saved. A key's first slot with rows is its home, and its second is its copy. */
+    static Homes restore(int orderedSlabs, List<Slots> saved, List<IntPredicate> haveRows, int keys) {
+        Homes all = new Homes(orderedSlabs, saved.size() - orderedSlabs);
+        all.homes.expect(keys);
+        for (int slab = 0; slab < saved.size(); slab++) {
+            all.slots.set(slab, saved.get(slab));
+            all.occupy(slab, haveRows.get(slab), Long.MAX_VALUE);
+        }
+        for (int slab = 0; slab < saved.size(); slab++) {
+            all.occupy(slab, haveRows.get(slab).negate(), 0);
+        }
+        all.mostCopies = all.orderedSlots() / KEYS_PER_COPY.value();
+        return all;
+    }
+
+    /** Makes each of some slots its key's home or, if that has one, its copy. */
+    private void occupy(int slab, IntPredicate chosen, long copiesAllowed) {
+        Slots own = slots(slab);
+        // Taken once, and not for each key.
+        synchronized (homes) {
+            for (int slot = 0; slot < own.size(); slot++) {
+                int id = own.id(slot);
+                if (id != KeyIds.NONE
+                        && chosen.test(slot)
+                        && !own.vacated.has(slot)
+                        && !homes.claim(id, address(slab, slot))
+                        && copies.size() < copiesAllowed && !copied.has(id)) {
+                    setCopy(id, address(slab, slot));
+                }
+            }
+        }
     }
 
     public int slabs() {
         return slots.length();
     }
 
-    int slabOf(int home) {
-        return home >>> slotBits;
+    public int orderedSlabs() {
+        return ordered;
     }
 
-    int slotOf(int home) {
-        return home & ((1 << slotBits) - 1);
+    int slabOf(int address) {
+        return homes.groupOf(address);
     }
 
-    int home(int slab, int slot) {
-        return slab << slotBits | slot;
+    int slotOf(int address) {
+        return homes.positionOf(address);
+    }
+
+    int address(int slab, int slot) {
+        return homes.address(slab, slot);
     }
 
     Slots slots(int slab) {
         return slots.get(slab);
     }
 
-    /** The numbering that a shard's slab follows, or null. */
-    private LearntNumbers numbering(int shard) {
-        return slots.get(shard).numbers;
-    }
-
-    /** By shard, the numbering that its slab follows, or null. */
-    public List<LearntNumbers> layout() {
-        return IntStream.range(0, shards).mapToObj(this::numbering).toList();
-    }
-
-    /** Gives a slab the slots that it was saved with. Those that have rows are homes. No slab's numbers may have been placed yet. */
-    synchronized void restore(int slab, Slots saved, IntPredicate hasRows) {
-        slots.set(slab, saved);
-        for (int slot = saved.base() + (saved.numbers == null ? 0 : saved.numbers.count()) - 1; slot >= 0; slot--) {
-            if (hasRows.test(slot)) {
-                set(saved.id(slot), home(slab, slot));
-            }
-        }
-    }
-
-    /** Those of some numberings that their shards' slabs are not in the order of. */
-    public List<LearntNumbers> notFollowed(List<LearntNumbers> all) {
-        return all.stream()
-                .filter(numbers -> !numbers.equals(numbering(numbers.name().shard())))
-                .toList();
-    }
-
-    /** {@link #NONE} if the key has none, or is NULL. */
+    /** The key's home. {@link #NONE} if it has none, or is NULL. */
     int of(int id) {
-        // First, since it is cleared only once no home needs it.
-        Adopted last = adopted;
-        int[] known = homes;
-        int written = id >= 0 && id < known.length ? known[id] : 0;
-        int home = (written & Integer.MAX_VALUE) - 1;
-        if (last == null || home == NONE || slabOf(home) != last.slab || (written ^ last.sign) >= 0) {
-            return home;
-        }
-        int moved = last.relayout.slotFor(slotOf(home));
-        return moved == NONE ? NONE : home(last.slab, moved);
+        return homes.of(id);
     }
 
-    /** Makes room for so many ids at once. */
-    public synchronized void expect(int ids) {
-        homes = ArrayUtil.grow(homes, ids);
+    /** As {@link #of} for each id. */
+    void read(int[] ids, int count, int[] into) {
+        homes.read(ids, count, into);
     }
 
-    private void set(int id, int home) {
-        int[] known = homes;
-        if (id >= known.length) {
-            known = ArrayUtil.grow(known, id + 1);
-            homes = known;
-        }
-        known[id] = home == NONE ? 0 : (home + 1) | signs[slabOf(home)];
+    /** {@link #NONE} if it has none. */
+    int copyOf(int id) {
+        return copied.has(id) ? copies.get(id) : NONE;
     }
 
-    private void requireSlots(long count) {
-        if (count > 1L << slotBits) {
-            throw new NoRoomException();
-        }
+    private long orderedSlots() {
+        return IntStream.range(0, ordered).mapToLong(slab -> slots(slab).size()).sum();
+    }
+
+    /** How many more keys may get a copy. */
+    long spareCopies() {
+        return mostCopies - copies.size();
     }
 
     /** The key's home, which it is given if it has none. */
@@ -155,302 +169,200 @@ public final class Homes {
         return home != NONE ? home : assignNew(id);
     }
 
-    private synchronized int assignNew(int id) {
-        if (of(id) != NONE) {
+    private int assignNew(int id) {
+        synchronized (homes) {
+            if (of(id) == NONE) {
+                homes.set(id, addSlot(ordered + id % (slabs() - ordered), id));
+            }
             return of(id);
         }
-        int alias = firstAlias(id);
-        if (alias != NONE) {
-            promote(id, alias);
+    }
+
+    /** Gives its address. */
+    int addSlot(int slab, int id) {
+        homes.requireRoom(slots(slab).size() + 1L);
+        return address(slab, slots(slab).add(id));
+    }
+
+    /** Makes a slot of the key its home unless it has one, and says whether it did. */
+    boolean claim(int id, int address) {
+        return homes.claim(id, address);
+    }
+
+    /** Says that another slot has the rows of the key's home or copy or, if that is {@link #NONE}, a first copy. No row may be added meanwhile. */
+    void replace(int id, int old, int address) {
+        if (old == of(id)) {
+            homes.set(id, address);
         } else {
-            int slab = shards + id % (slabs() - shards);
-            requireSlots(slots(slab).size() + 1L);
-            set(id, home(slab, slots(slab).addUnnumbered(id)));
+            setCopy(id, address);
         }
-        return of(id);
-    }
-
-    /** Makes an alias the key's home. */
-    synchronized void promote(int id, int alias) {
-        Slots own = slots(slabOf(alias));
-        set(id, alias);
-        own.promote(slotOf(alias) - own.base());
-    }
-
-    private int firstAlias(int id) {
-        int[] found = {NONE};
-        for (int shard = 0; shard < shards && found[0] == NONE && aliased.get(id); shard++) {
-            int first = home(shard, slots(shard).base());
-            slots(shard).visitAliases(id, number -> {
-                found[0] = first + number;
-                return false;
-            });
-        }
-        return found[0];
-    }
-
-    /** Gives slots to the numbers that have been learnt, if their shard's slab follows that numbering, or follows none yet. */
-    public void place(LearntNumbers numbers) {
-        Slots own = slots(numbers.name().shard());
-        if (own.numbers == null || (own.numbers.equals(numbers) && own.placed() < numbers.count())) {
-            placeNew(numbers);
+        if (old != NONE) {
+            slots(slabOf(old)).vacated.add(slotOf(old));
+            slots(slabOf(old)).copies.remove(slotOf(old));
         }
     }
 
-    private synchronized void placeNew(LearntNumbers numbers) {
-        int shard = numbers.name().shard();
-        if (slots(shard).numbers == null) {
-            slots.set(shard, new Slots(numbers, new int[0]));
-        }
-        placeAll(shard);
+    private void setCopy(int id, int address) {
+        copies.put(id, address);
+        copied.add(id);
+        slots(slabOf(address)).copies.add(slotOf(address));
     }
 
-    private void placeAll(int shard) {
-        Slots own = slots(shard);
-        int count = own.numbers.count();
-        requireSlots((long) own.base() + count);
-        own.place(count, number -> isAlias(own.numbers.id(number), home(shard, own.base() + number)));
-    }
-
-    /** Makes the slot the key's home, if that has none. */
-    private boolean isAlias(int id, int slot) {
-        int home = of(id);
-        if (id == KeyIds.NONE || home == slot) {
-            return false;
+    /** Makes a change that no scan may see half of. It must not wait for a core. */
+    void change(Runnable change) {
+        long stamp = changing.writeLock();
+        try {
+            change.run();
+        } finally {
+            changing.unlockWrite(stamp);
         }
-        if (home == NONE) {
-            set(id, slot);
-            return false;
-        }
-        aliased.set(id);
-        if (isUnnumbered(home)) {
-            claimed.set(slabOf(home));
-        }
-        return true;
-    }
-
-    private boolean isUnnumbered(int home) {
-        return slotOf(home) < slots(slabOf(home)).base();
     }
 
     /**
-     * The slots that a slab is to have in another epoch.
+     * Gives what a search finds between two changes. It first runs without a lock, and is then lucky as a rule. Otherwise it may have
+     * read anything, and runs again while changes wait.
      *
-     * @param moves by old slot, the new one, or {@link #NONE} if its key is to lose its home
-     * @param undecided the numbers that are placed as aliases, and whose keys may have no home by then, or an unnumbered one
+     * @param discard is given what cannot be used
      */
-    record Relayout(Slots slots, int[] moves, int[] undecided) {
-        int slotFor(int old) {
-            return old < moves.length ? moves[old] : NONE;
-        }
-    }
-
-    /**
-     * No row leaves its slab: a key that has rows and no number there any more gets an unnumbered slot. Only for the thread that moves
-     * homes.
-     */
-    Relayout plan(LearntNumbers next, IntPredicate hasRows) {
-        rewriteAdopted(() -> {});
-        int shard = next.name().shard();
-        Slots old = slots(shard);
-        int[] moves = new int[old.size()];
-        Arrays.fill(moves, NONE);
-        int[] before = new int[next.count()];
-        // In a loop of its own, where the cache misses overlap.
-        Arrays.setAll(before, number -> of(next.id(number)));
-        for (int number = before.length - 1; number >= 0; number--) {
-            int home = before[number];
-            if (home != NONE && slabOf(home) == shard && slotOf(home) < moves.length) {
-                moves[slotOf(home)] = number;
-            }
-        }
-        int[] orphans = IntStream.range(0, moves.length)
-                .filter(slot -> moves[slot] == NONE && hasRows.test(slot))
-                .toArray();
-        int[] unnumbered = new int[Long.SIZE * Math.ceilDiv(orphans.length, Long.SIZE)];
-        requireSlots((long) unnumbered.length + before.length);
-        Arrays.fill(unnumbered, KeyIds.NONE);
-        Arrays.setAll(moves, slot -> moves[slot] == NONE ? NONE : unnumbered.length + moves[slot]);
-        for (int i = 0; i < orphans.length; i++) {
-            unnumbered[i] = old.id(orphans[i]);
-            moves[orphans[i]] = i;
-        }
-        Slots planned = new Slots(next, unnumbered);
-        IntStream.Builder undecided = IntStream.builder();
-        IntStream.Builder aliasedIds = IntStream.builder();
-        planned.place(before.length, number -> {
-            int home = before[number];
-            boolean elsewhere = home != NONE && slabOf(home) != shard;
-            int slot = elsewhere || home == NONE || slotOf(home) >= moves.length ? NONE : moves[slotOf(home)];
-            if (slot == planned.base() + number || next.id(number) == KeyIds.NONE) {
-                return false;
-            }
-            if (elsewhere ? isUnnumbered(home) : slot == NONE) {
-                undecided.add(number);
-            } else {
-                aliasedIds.add(next.id(number));
-            }
-            return true;
-        });
-        noteAliased(aliasedIds.build().toArray());
-        return new Relayout(planned, moves, undecided.build().toArray());
-    }
-
-    private void noteAliased(int[] ids) {
-        for (int from = 0; from < ids.length; from += LISTED_AT_ONCE) {
-            synchronized (this) {
-                Arrays.stream(ids, from, Math.min(ids.length, from + LISTED_AT_ONCE))
-                        .forEach(aliased::set);
-            }
-        }
-    }
-
-    /** Every scan waits for this, so it costs only by what has changed since the plan. {@link #rewriteAdopted} should follow. */
-    synchronized void adopt(int shard, Relayout relayout) {
-        assert adopted == null;
-        Slots own = relayout.slots();
-        signs[shard] ^= Integer.MIN_VALUE;
-        adopted = new Adopted(shard, signs[shard], slots(shard), relayout);
-        slots.set(shard, own);
-        claimed.set(shard, own.base() > 0);
-        for (int number : relayout.undecided()) {
-            if (!isAlias(own.numbers.id(number), home(shard, own.base() + number))) {
-                own.promote(number);
-            }
-        }
-        placeAll(shard);
-    }
-
-    /** Writes the homes that the last change of epoch moved, which changes none. Only for the thread that moves homes. */
-    void rewriteAdopted(Runnable checkpoint) {
-        Slots before = Optional.ofNullable(adopted).map(Adopted::before).orElse(null);
-        for (int from = 0; before != null && from < before.size(); from += LISTED_AT_ONCE) {
-            checkpoint.run();
-            rewrite(before, from, Math.min(before.size(), from + LISTED_AT_ONCE));
-        }
-        adopted = null;
-    }
-
-    private void rewrite(Slots before, int from, int to) {
-        // A monitor is unfair. The cache misses are taken outside it, so that whoever waits for it gets a turn.
-        int[] ids = IntStream.range(from, to)
-                .map(before::id)
-                .filter(id -> id != KeyIds.NONE && id < homes.length && homes[id] != 0)
-                .toArray();
-        synchronized (this) {
-            for (int id : ids) {
-                set(id, of(id));
-            }
-        }
-    }
-
-    synchronized boolean hasClaims() {
-        return !claimed.isEmpty();
-    }
-
-    /** Gives what it was. */
-    synchronized boolean setClaimed(int slab, boolean value) {
-        boolean before = claimed.get(slab);
-        claimed.set(slab, value);
-        return before;
-    }
-
-    /** For those of some unnumbered slots whose key has one, an alias that would be a better home. */
-    synchronized Map<Integer, Integer> claims(int slab, int from, int to, IntPredicate canMove) {
-        Map<Integer, Integer> claims = new TreeMap<>();
-        Slots own = slots(slab);
-        for (int slot = from; slot < to; slot++) {
-            int id = own.id(slot);
-            if (id != KeyIds.NONE && aliased.get(id) && of(id) == home(slab, slot)) {
-                int alias = firstAlias(id);
-                if (alias != NONE && canMove.test(slot)) {
-                    claims.put(slot, alias);
+    public <T> T consistently(Supplier<T> search, Consumer<T> discard) {
+        long stamp = changing.tryOptimisticRead();
+        if (stamp != 0) {
+            try {
+                T found = search.get();
+                if (changing.validate(stamp)) {
+                    return found;
+                }
+                discard.accept(found);
+            } catch (RuntimeException | AssertionError e) {
+                if (changing.validate(stamp)) {
+                    throw e;
                 }
             }
         }
-
-        return claims;
-    }
-
-    /**
-     * As {@link io.cutline.shard.join.JoinIndices#locate}.
-     *
-     * @param lookUp gives the keys' ids. It is called after the extents are taken, since a key may get its id with its first number
-     */
-    public Optional<List<NumberSet>> locate(Supplier<int[]> lookUp) {
-        for (List<LearntNumbers> layout = layout(); !layout.contains(null); layout = layout()) {
-            List<Extent> extents =
-                    layout.stream().map(numbers -> numbers.known().extent()).toList();
-            Optional<List<LongStream.Builder>> found = listAll(lookUp.get(), layout);
-            if (found.isPresent()) {
-                return Optional.of(IntStream.range(0, shards)
-                        .mapToObj(shard ->
-                                setOf(extents.get(shard), found.get().get(shard).build()))
-                        .toList());
-            }
+        stamp = changing.readLock();
+        try {
+            return CpuScheduler.keepingCore(search);
+        } finally {
+            changing.unlockRead(stamp);
         }
-        return Optional.empty();
     }
 
-    /** By shard, each number of these keys above the key's first row. Empty if the slabs have come to another layout. */
-    private Optional<List<LongStream.Builder>> listAll(int[] ids, List<LearntNumbers> layout) {
-        List<LongStream.Builder> found =
-                Stream.generate(LongStream::builder).limit(shards).toList();
-        IntHashSet seen = new IntHashSet(ids.length);
-        int[] rows = IntStream.range(0, ids.length)
-                .filter(row -> ids[row] != KeyIds.NONE && seen.add(ids[row]))
-                .toArray();
-        for (int from = 0; from <= rows.length; from += LISTED_AT_ONCE) {
-            CpuScheduler.checkpoint();
-            if (!list(
-                    ids, Arrays.copyOfRange(rows, from, Math.min(rows.length, from + LISTED_AT_ONCE)), layout, found)) {
-                return Optional.empty();
-            }
+    Optional<Listing> listing() {
+        return Optional.ofNullable(listing);
+    }
+
+    /** How many changes of these classes it has yet to take in. All, if it does not follow them. */
+    public long lagBehind(KeyClasses classes) {
+        return listing()
+                .filter(own -> own.classes.equals(classes) && own.folded() >= classes.oldestPosition())
+                .map(own -> classes.position() - own.folded())
+                .orElse(Long.MAX_VALUE);
+    }
+
+    /** Lists each member under its class as of now, if the order has classes. No row moves. */
+    public void follow(KeyOrder order, Runnable checkpoint) {
+        KeyClasses classes = order.classes().orElse(null);
+        boolean folds = classes != null && lagBehind(classes) != Long.MAX_VALUE;
+        for (long end = folds ? classes.position() : 0; folds && listing.folded() < end; folds = listing != null) {
+            checkpoint.run();
+            change(() -> fold(Math.min(end, listing.folded() + FOLDED_AT_ONCE)));
         }
-        return Optional.of(found);
+        if (!folds && listing != null) {
+            change(() -> listing = null);
+        }
+        if (!folds && classes != null) {
+            Listing fresh = Listing.of(this, classes, checkpoint);
+            change(() -> listing = fresh);
+        }
     }
 
-    /** Each step is taken for all the rows in a loop of its own, where the cache misses overlap. */
-    private synchronized boolean list(
-            int[] ids, int[] rows, List<LearntNumbers> layout, List<LongStream.Builder> byShard) {
-        if (!layout.equals(layout())) {
+    /** A listing that fails half way is given up. */
+    private void fold(long through) {
+        boolean whole = false;
+        try {
+            whole = listing.fold(through);
+        } finally {
+            listing = whole ? listing : null;
+        }
+    }
+
+    /** Whether {@link #follow} has anything to do. */
+    public boolean lagsBehind(KeyOrder order) {
+        return order.classes().map(classes -> lagBehind(classes) > 0).orElse(listing != null);
+    }
+
+    /** How many of a slab's slots are out of order. */
+    int wear(int slab) {
+        Listing own = listing;
+        return own == null || slab >= ordered ? 0 : own.cells(slab).wear;
+    }
+
+    /** Whether so many keys lie far from where this order has them that they are better laid out afresh. */
+    public boolean isScatteredFor(KeyOrder order) {
+        if (order.keys() < FEW_KEYS.value()) {
             return false;
         }
-        layout.forEach(this::place);
-        int[] own = new int[rows.length];
-        Arrays.setAll(own, i -> of(ids[rows[i]]));
-        for (int i = 0; i < rows.length; i++) {
-            int home = own[i];
-            if (home != NONE && !isUnnumbered(home)) {
-                long number = (long) slotOf(home) - slots(slabOf(home)).base();
-                byShard.get(slabOf(home)).add(number << Integer.SIZE | rows[i]);
-            }
+        if (order.classes().isPresent()) {
+            return listing()
+                    .filter(own -> own.classes.equals(order.classes().get()) && own.isScattered())
+                    .isPresent();
         }
-        int[] withAliases =
-                Arrays.stream(rows).filter(row -> aliased.get(ids[row])).toArray();
-        for (int shard = 0; shard < shards; shard++) {
-            LongStream.Builder numbers = byShard.get(shard);
-            for (int row : withAliases) {
-                slots(shard).visitAliases(ids[row], number -> {
-                    numbers.add((long) number << Integer.SIZE | row);
-                    return true;
-                });
-            }
-        }
-        return true;
+        double apart = shareApart(order);
+        leastApart = Math.min(leastApart, apart);
+        return apart > leastApart + MOST_SHARE_APART;
     }
 
-    private static NumberSet setOf(Extent extent, LongStream numbersAndRows) {
-        long[] sorted = numbersAndRows
-                .filter(both -> both >>> Integer.SIZE < extent.count())
-                .sorted()
-                .toArray();
-        return NumberSet.of(extent, Halves.high(sorted), Halves.low(sorted));
+    /** Of the numbers, about how many have their key far from that of the number before. */
+    private double shareApart(KeyOrder order) {
+        int step = (int) Math.max(1, order.keys() / SAMPLED_NUMBERS);
+        int sampled = 0;
+        int apart = 0;
+        for (LearntNumbers numbers : order.numberings()) {
+            for (int number = step / 2 + 1; number < numbers.count(); number += step) {
+                int home = of(numbers.id(number));
+                sampled++;
+                apart += home == NONE || slabOf(home) >= ordered || Math.abs((long) home - of(numbers.id(number - 1))) > Long.SIZE ? 1 : 0;
+            }
+        }
+        return apart / (sampled + 1.0);
     }
 
-    public synchronized long heapBytes() {
-        return 4L * homes.length
-                + aliased.size() / Byte.SIZE
+    /** Whether many slots are out of order. */
+    public boolean isWorn() {
+        return IntStream.range(0, ordered).mapToLong(this::wear).sum() > FEW_KEYS.value() / SLOTS_PER_WORN + orderedSlots() / SLOTS_PER_WORN;
+    }
+
+    /** Plans to sort a slab's slots by class. Empty if they are in order. */
+    Optional<Relayout> plan(int slab, IntPredicate hasRows, Runnable checkpoint) {
+        homes.settle(checkpoint);
+        return wear(slab) == 0 ? Optional.empty() : Optional.of(Relayout.of(this, listing, slab, hasRows));
+    }
+
+    /** Every scan waits for this, so it costs only by the slab's copies and pointers. {@link #settle} should follow. */
+    void adopt(int slab, Relayout relayout) {
+        Slots old = slots(slab);
+        homes.move(slab, relayout.moves(), old.size(), old::id);
+        slots.set(slab, relayout.slots());
+        old.copies.forEach(slot -> {
+            if (relayout.moves()[slot] >= 0) {
+                setCopy(old.id(slot), address(slab, relayout.moves()[slot]));
+            } else {
+                copies.remove(old.id(slot));
+                copied.remove(old.id(slot));
+            }
+        });
+        listing.adopt(slab, old, relayout);
+    }
+
+    void settle(Runnable checkpoint) {
+        homes.settle(checkpoint);
+    }
+
+    public long heapBytes() {
+        return homes.bytes()
+                + copies.ramBytesUsed()
+                + copied.bytes()
+                + listing().map(Listing::bytes).orElse(0L)
                 + IntStream.range(0, slabs())
                         .mapToLong(slab -> slots(slab).bytes())
                         .sum();

@@ -10,6 +10,9 @@ package io.cutline.joinindex.slab;
 public interface KeyClasses {
     int NONE = -1;
 
+    /** In place of the class of a key that has more than one member. */
+    int SEVERAL = -2;
+
     /** How many changes have been logged. */
     long position();
 
@@ -22,11 +25,11 @@ public interface KeyClasses {
     /** No key with this id or a higher one has a member. */
     int keys();
 
-    /** Of the key's first member, or {@link #NONE} if it has none. */
+    /** Of the key's one member, or else {@link #NONE} or {@link #SEVERAL}. */
     int classOf(int id);
 
-    /** Of its other members. The caller must not change them. */
-    int[] furtherClassesOf(int id);
+    /** Of all its members, as they were at one moment. The caller must not change them. */
+    int[] classesOf(int id);
 
     /** Every class so far is below this. None ever changes its meaning. */
     int classCount();

@@ -6,7 +6,7 @@ import java.util.Arrays;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
-/** A column that is the key of a further join, and homes for its values in the order of that origin's numbers. They never move. */
+/** A column that is the key of a further join, and homes for its values in the order of that origin's keys. They never move. */
 public final class Link {
     private final Stored column;
     private final KeyIds ids;
@@ -17,11 +17,11 @@ public final class Link {
 
     private final Object predecessor;
 
-    /** By the predecessor's slab and slot, the home here. Null for a slab whose homes are the same. */
+    /** By the predecessor's slab and slot, the home here. */
     private final int[][] moves;
 
-    /** How many slots each of those slabs had. */
-    private final int[] limits;
+    /** Takes the predecessor's homes apart. It has none of them. */
+    private final AddressTable earlierAddresses;
 
     /** @param earlier null, or one of the same column whose stored homes can be turned into these at little cost */
     public Link(Stored column, KeyIds ids, Homes homes, Link earlier) {
@@ -29,19 +29,13 @@ public final class Link {
         this.ids = ids;
         this.homes = homes;
         predecessor = earlier == null ? null : earlier.identity;
-        moves = new int[earlier == null ? 0 : homes.slabs()][];
-        limits = new int[moves.length];
+        moves = new int[earlier == null ? 0 : earlier.homes.slabs()][];
+        earlierAddresses = new AddressTable(Math.max(1, moves.length));
         Arrays.setAll(moves, slab -> {
             Slots slots = earlier.homes.slots(slab);
-            int[] moved = IntStream.range(0, slots.size())
-                    .map(slot -> homes.of(slots.id(slot)))
-                    .toArray();
-            IntPredicate stays = slot -> moved[slot] == earlier.homes.of(slots.id(slot));
-            boolean same = slots.numbers != null
-                    && slots.numbers.equals(homes.slots(slab).numbers)
-                    && IntStream.range(0, moved.length).allMatch(stays);
-            limits[slab] = moved.length;
-            return same ? null : moved;
+            int[] moved = slots.ids(0, slots.size());
+            homes.read(moved, moved.length, moved);
+            return moved;
         });
     }
 
@@ -61,12 +55,9 @@ public final class Link {
     void inherit(long[] stored, int count) {
         for (int i = 0; i < count; i++) {
             int home = (int) stored[i] - 1;
-            if (home == Homes.NONE || homes.slotOf(home) >= limits[homes.slabOf(home)]) {
-                stored[i] = Homes.NONE;
-            } else {
-                int[] moved = moves[homes.slabOf(home)];
-                stored[i] = moved == null ? home : moved[homes.slotOf(home)];
-            }
+            int[] moved = home == Homes.NONE ? null : moves[earlierAddresses.groupOf(home)];
+            int slot = earlierAddresses.positionOf(home);
+            stored[i] = moved == null || slot >= moved.length ? Homes.NONE : moved[slot];
         }
     }
 

@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
  */
 public final class Loader implements AutoCloseable {
     private static final int ROWS_PER_CHUNK = 4096;
-    private static final int MOST_BYTES_AT_ONCE = 16 << 20;
+    private static final int MOST_BYTES_AT_ONCE = 32 << 20;
     private static final int HEAP_SHARE = 16;
 
     private record Chunk(Table table, BitFields slots) {}
@@ -43,39 +43,48 @@ public final class Loader implements AutoCloseable {
 
     /** @param rows with their keys' ids */
     public void add(LooseRows rows, Runnable checkpoint) {
-        int[] homeOfRow = new int[rows.size()];
         int[] ids = rows.keys();
-        for (int row = 0; row < homeOfRow.length; row++) {
-            homeOfRow[row] = homes.of(ids[row]);
-        }
+        int[] homeOfRow = new int[rows.size()];
+        homes.read(ids, homeOfRow.length, homeOfRow);
+        int[] copyOfRow = new int[rows.size()];
         int[] counts = new int[homes.slabs()];
         for (int row = 0; row < homeOfRow.length; row++) {
             homeOfRow[row] = homeOfRow[row] == Homes.NONE ? homes.assign(ids[row]) : homeOfRow[row];
             counts[homes.slabOf(homeOfRow[row])]++;
+            copyOfRow[row] = homes.copyOf(ids[row]);
+            if (copyOfRow[row] != Homes.NONE) {
+                counts[homes.slabOf(copyOfRow[row])]++;
+            }
         }
         int[][] bySlab = Arrays.stream(counts).mapToObj(int[]::new).toArray(int[][]::new);
-        for (int row = homeOfRow.length - 1; row >= 0; row--) {
-            int slab = homes.slabOf(homeOfRow[row]);
-            bySlab[slab][--counts[slab]] = row;
+        int[][] slots = Arrays.stream(counts).mapToObj(int[]::new).toArray(int[][]::new);
+        for (int[] addresses : List.of(copyOfRow, homeOfRow)) {
+            for (int row = addresses.length - 1; row >= 0; row--) {
+                if (addresses[row] != Homes.NONE) {
+                    int slab = homes.slabOf(addresses[row]);
+                    bySlab[slab][--counts[slab]] = row;
+                    slots[slab][counts[slab]] = homes.slotOf(addresses[row]);
+                }
+            }
         }
         for (int slab = 0; slab < bySlab.length; slab++) {
             if (bySlab[slab].length > 0) {
-                pack(rows, bySlab[slab], homeOfRow, piles.get(slab), checkpoint);
+                pack(rows, bySlab[slab], slots[slab], piles.get(slab), checkpoint);
             }
         }
     }
 
-    private void pack(LooseRows source, int[] rows, int[] homeOfRow, Pile pile, Runnable checkpoint) {
+    private static void pack(LooseRows source, int[] rows, int[] theirSlots, Pile pile, Runnable checkpoint) {
         source.fetch(rows);
         long[] names = new long[rows.length];
         int allSlots = 0;
         for (int i = 0; i < rows.length; i++) {
             names[i] = source.name(rows[i]);
-            allSlots |= homes.slotOf(homeOfRow[rows[i]]);
+            allSlots |= theirSlots[i];
         }
         var slots = new BitFields.Writer(rows.length, Packing.bitsFor(allSlots), pile.memory());
-        for (int row : rows) {
-            slots.add(homes.slotOf(homeOfRow[row]));
+        for (int slot : theirSlots) {
+ slots.add(slot);
         }
         List<Picked> picked = List.of(new Picked(source, rows, null, rows.length));
         Table table = new TableWriter(picked, TableWriter.upTo(rows.length), names, pile.memory(), checkpoint)

@@ -1,5 +1,6 @@
 package io.cutline.joinindex.slab;
 
+import org.apache.lucene.internal.hppc.IntIntHashMap;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -16,10 +17,11 @@ final class Slab {
     private volatile LooseRows tail;
     private final Ends tailEnds = new Ends(0);
     private final LongIntHashMap tailRowsByName = new LongIntHashMap();
-    private final BitSet present;
 
-    /** The slots whose rows have been copied to a new home. Nothing leads to them any more. */
-    private final BitSet vacated = new BitSet();
+    /** For a row of the tail, the one before with its name. A row may be here for its key's home and copy, and for slots that it has left. */
+    private final IntIntHashMap namesakes = new IntIntHashMap();
+
+    private final BitSet present;
 
     private volatile LooseRows published;
     private volatile TailChains chains = TailChains.EMPTY;
@@ -48,20 +50,16 @@ final class Slab {
         return present;
     }
 
-    BitSet vacated() {
-        return vacated;
-    }
-
     SlabView view() {
         return new SlabView(run, runEnds, published, tailEnds, chains);
     }
 
-    /** Which slots have rows now. */
+    /** Which slots have rows now, or had until they were vacated. */
     IntPredicate slotsWithRows() {
         LooseRows rows = published;
         BitSet added = new BitSet();
         Arrays.stream(rows.keys(), 0, rows.size()).forEach(added::set);
-        return slot -> (run.hasRows(slot) || added.get(slot)) && !vacated.get(slot);
+        return slot -> run.hasRows(slot) || added.get(slot);
     }
 
     LooseRows.Copier copierFrom(Rows source) {
@@ -73,7 +71,9 @@ final class Slab {
         int row = copier.add(slot, sourceRow);
         TailChains before = chains;
         chains = before.add(row, slot);
-        tailRowsByName.put(tail.name(row), row);
+        if (!tailRowsByName.putIfAbsent(tail.name(row), row)) {
+            namesakes.put(row, tailRowsByName.put(tail.name(row), row));
+        }
         present.set(RowName.member(tail.name(row)));
     }
 
@@ -100,8 +100,10 @@ final class Slab {
     /** A write with the number {@code at} ended this row of this slot. */
     void end(int slot, long name, long at, int round) {
         int added = tailRowsByName.getOrDefault(name, -1);
-        if (added >= 0) {
-            assert tail.keys()[added] == slot;
+        while (added >= 0 && tail.keys()[added] != slot) {
+ added = namesakes.getOrDefault(added, -1);
+}
+ if (added >= 0) {
             tailEnds.mark(added, slot, name, at, round);
             return;
         }

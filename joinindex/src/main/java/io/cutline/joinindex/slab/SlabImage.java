@@ -11,19 +11,19 @@ import java.util.stream.IntStream;
 /** A slab at some moment, on its way to or from its files. It holds the run's memory until it is closed. For one thread at a time. */
 public final class SlabImage implements AutoCloseable {
     final Slab slab;
-    final int[] unnumbered;
+    final Slots slots;
     private final LooseRows tail;
-    private final BitSet vacated;
+    
     private final Object runIdentity;
     private boolean held = true;
 
     /** The caller has retained the run's memory for it. */
-    SlabImage(Slab slab, int[] unnumbered) {
+    SlabImage(Slab slab, Slots slots) {
         this.slab = slab;
-        this.unnumbered = unnumbered;
+        this.slots = slots;
         tail = slab.view().tail;
         runIdentity = slab.run().identity;
-        vacated = (BitSet) slab.vacated().clone();
+        
     }
 
     /** The same for as long as the slab has the same run, and holds none of its memory. */
@@ -48,12 +48,12 @@ public final class SlabImage implements AutoCloseable {
         int[] rows = IntStream.range(0, tail.size())
                 .filter(row -> saved.reaches(tail.name(row)))
                 .toArray();
-        int[] slots = Arrays.stream(rows).map(row -> tail.keys()[row]).toArray();
-        Run added = new RunWriter(List.of(new Picked(tail, rows, slots, rows.length)), () -> {}).write(columns(), pool);
+        int[] theirs = Arrays.stream(rows).map(row -> tail.keys()[row]).toArray();
+        Run added = new RunWriter(List.of(new Picked(tail, rows, theirs, rows.length)), () -> {}).write(columns(), pool);
         try {
             return new SavedSlab(runFile, new RunFile(blobs, columns()).write(added), blobs.write(out -> {
-                blobs.put(MemorySegment.ofArray(vacated.toLongArray()), out);
-                blobs.put(MemorySegment.ofArray(unnumbered), out);
+                blobs.put(MemorySegment.ofArray(slots.vacated.toWords()), out);
+                blobs.put(MemorySegment.ofArray(slots.ids(0, slots.size())), out);
             }));
         } finally {
             added.release();
@@ -75,8 +75,8 @@ public final class SlabImage implements AutoCloseable {
                 added.release();
             }
             return blobs.read(files.rest(), in -> {
-                slab.vacated().or(BitSet.valueOf(blobs.getLongs(in)));
-                return new SlabImage(slab, blobs.getInts(in));
+                var vacated = new GrowingBits(blobs.getLongs(in));
+                return new SlabImage(slab, new Slots(blobs.getInts(in), vacated));
             });
         } catch (IOException | RuntimeException | Error e) {
             slab.run().release();

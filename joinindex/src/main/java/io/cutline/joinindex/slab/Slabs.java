@@ -26,7 +26,7 @@ import org.apache.lucene.util.ArrayUtil;
 
 /**
  * All the rows of a projection. Any thread may add and end rows, and read. Rewriting slabs and moving keys are for one thread at a
- * time, except that several may rewrite different slabs in the epochs that those have.
+ * time, except that several may rewrite different slabs as they {@linkplain #load load} them.
  */
 public final class Slabs implements AutoCloseable {
     /** A slab is worn once it could take in one write for this many rows. */
@@ -42,26 +42,19 @@ public final class Slabs implements AutoCloseable {
     /** That holds only while merging takes no more than about a tenth of a core. */
     private static final int ROWS_MERGED_PER_ROUND = 1 << 18;
 
-    /** An alias costs a scan about as much as a few dozen rows do, so a key with more stays where it is. */
-    private static final Knob MOST_ROWS_OF_MOVED_KEY = new Knob("slabs.most_rows_of_moved_key", 256, 2);
+    /** Its slots are sorted again once one in this many is out of order or, if it has not rested, one in a few. */
+    private static final int SLOTS_PER_WORN = 128;
 
-    private static final int SLOTS_AT_ONCE = 4096;
-    private static final long PAUSE_NANOS = 500_000;
-    private static final int MOST_PAUSES = 100;
+    private static final int FEW_SLOTS_PER_WORN = 4;
+    private static final Knob FEW_WORN_SLOTS = new Knob("slabs.few_worn_slots", 64, 1);
 
-    /** Keys stop moving until slabs have been merged, once their rows take one part in this many of the budget for columns. */
+    /** Keys stop moving into a slab until it has been merged, once their rows take one part in this many of the budget for columns. */
     private static final int MOVED_SHARE = 32;
 
     private final Homes homes;
     private final ChildPool pool;
     private final ColumnCache cache;
     private final AtomicReferenceArray<Slab> slabs;
-
-    /** Held while homes move. A scan that has looked for homes meanwhile looks again. */
-    private final StampedLock moving = new StampedLock();
-
-    /** How many scans are looking again. */
-    private final AtomicInteger retrying = new AtomicInteger();
 
     private volatile int round = 1;
     private volatile boolean closed;
@@ -74,20 +67,14 @@ public final class Slabs implements AutoCloseable {
         slabs = new AtomicReferenceArray<>(homes.slabs());
     }
 
-    /**
-     * Takes over slabs that were saved.
-     *
-     * @param layout as {@link Homes#layout} gave it
-     */
-    public static Slabs of(
-            List<SlabImage> images, List<LearntNumbers> layout, KeyIds ids, ChildPool pool, ColumnCache cache) {
-        Slabs all = new Slabs(new Homes(layout.size(), images.size() - layout.size()), pool, cache);
-        all.homes.expect(ids.size());
-        for (int slab = 0; slab < images.size(); slab++) {
-            Slots slots = new Slots(slab < layout.size() ? layout.get(slab) : null, images.get(slab).unnumbered);
-            all.homes.restore(slab, slots, images.get(slab).slab.slotsWithRows());
-        }
-        layout.stream().filter(Objects::nonNull).forEach(all.homes::place);
+    /** Takes over slabs that were saved, of which so many of the first are ordered. */
+    public static Slabs of(List<SlabImage> images, int orderedSlabs, KeyIds ids, ChildPool pool, ColumnCache cache) {
+        Homes homes = Homes.restore(
+                orderedSlabs,
+                images.stream().map(image -> image.slots).toList(),
+                images.stream().map(image -> image.slab.slotsWithRows()).toList(),
+                ids.size());
+        Slabs all = new Slabs(homes, pool, cache);
         for (int slab = 0; slab < images.size(); slab++) {
             all.slabs.set(slab, images.get(slab).take());
         }
@@ -99,7 +86,7 @@ public final class Slabs implements AutoCloseable {
         return IntStream.range(0, closed ? 0 : count())
                 .filter(slab -> slabs.get(slab).run().memory().tryRetain())
                 .mapToObj(
-                        slab -> new SlabImage(slabs.get(slab), homes.slots(slab).unnumbered()))
+                        slab -> new SlabImage(slabs.get(slab), homes.slots(slab).copy()))
                 .toList();
     }
 
@@ -168,7 +155,11 @@ public final class Slabs implements AutoCloseable {
     public synchronized void add(LooseRows rows) {
         Transfer transfer = new Transfer(rows);
         for (int row = 0; row < rows.size(); row++) {
-            transfer.add(row, homes.assign(rows.keys()[row]));
+            int id = rows.keys()[row];
+            transfer.add(row, homes.assign(id));
+            if (homes.copyOf(id) != Homes.NONE) {
+                transfer.add(row, homes.copyOf(id));
+            }
         }
         transfer.publish();
     }
@@ -176,6 +167,9 @@ public final class Slabs implements AutoCloseable {
     /** A write with the number {@code at} ended the row of this key that has this name. */
     public synchronized void end(int id, long name, long at) {
         end(homes.of(id), name, at, round);
+        if (homes.copyOf(id) != Homes.NONE) {
+            end(homes.copyOf(id), name, at, round);
+        }
     }
 
     private void end(int home, long name, long at, int inRound) {
@@ -201,43 +195,18 @@ public final class Slabs implements AutoCloseable {
         }
     }
 
-    /** Finds the homes of some keys, and holds the slabs that have them. Empty if they have been freed. */
-    public Optional<Held> hold(Function<Homes, Sought> search) {
-        Optional<Held> held = closed ? Optional.empty() : tryHold(search);
-        if (held.isEmpty()) {
-            retrying.incrementAndGet();
-            try {
-                while (held.isEmpty() && !closed) {
-                    held = tryHold(search);
-                }
-            } finally {
-                retrying.decrementAndGet();
-            }
-        }
-        return held;
+    /** Finds some members, and holds the slabs that have their rows. Empty if the search finds nothing, or if they have been freed. */
+    public Optional<Held> hold(Function<Homes, Optional<Sought>> search) {
+        return homes.consistently(() -> search.apply(homes).flatMap(this::tryHold), held -> held.ifPresent(Held::close));
     }
 
-    private Optional<Held> tryHold(Function<Homes, Sought> search) {
-        long stamp = moving.tryOptimisticRead();
-        if (stamp == 0) {
-            moving.unlockRead(moving.readLock());
-            return Optional.empty();
-        }
-        Sought sought = search.apply(homes);
+    private Optional<Held> tryHold(Sought sought) {
         Held held = new Held(sought, new SlabView[count()]);
-        if (retainAll(sought, held.views()) && moving.validate(stamp) && !closed) {
+        if (!closed && retainAll(sought, held.views()) && !closed) {
             return Optional.of(held);
         }
         held.close();
         return Optional.empty();
-    }
-
-    /** Keys move in hundreds of steps, and a scan that each of them sent back would last as long as they all do. */
-    private void awaitRetries(Runnable checkpoint) {
-        for (int pauses = 0; pauses < MOST_PAUSES && retrying.get() > 0; pauses++) {
-            checkpoint.run();
-            LockSupport.parkNanos(PAUSE_NANOS);
-        }
     }
 
     private boolean retainAll(Sought sought, SlabView[] views) {
@@ -265,7 +234,7 @@ public final class Slabs implements AutoCloseable {
         }
     }
 
-    /** Whether a slab has columns or members that it should not, or has followed enough writes to repay a new run. */
+    /** Whether a slab has columns or members that it should not, or has had enough writes or changes of class to repay a new run. */
     public boolean isDue(int number, Rewrite rewrite) {
         Slab slab = slabs.get(number);
         SlabView view = slab.view();
@@ -274,7 +243,9 @@ public final class Slabs implements AutoCloseable {
                 rewrite.urgent() || (long) (round - slab.firstRound) * ROWS_MERGED_PER_ROUND >= (long) rows * count();
         int allowed = FEW_WRITES
                 + Math.min(rows / ROWS_PER_WRITE, rested ? MANY_WRITES + rows / ROWS_PER_FURTHER_WRITE : rows);
-        return !slab.columns().equals(rewrite.columns())
+        int slots = homes.slots(number).size();
+        return homes.wear(number) >= FEW_WORN_SLOTS.value() + slots / (rested ? SLOTS_PER_WORN : FEW_SLOTS_PER_WORN)
+                || !slab.columns().equals(rewrite.columns())
                 || hasStrangers(slab, rewrite.settled())
                 || (view.writes() >= allowed
                         && view.writesThrough(rewrite.settled()) >= Math.max(allowed, view.writes() / 4));
@@ -295,34 +266,34 @@ public final class Slabs implements AutoCloseable {
         return IntStream.range(0, count()).mapToObj(slabs::get).filter(Objects::nonNull);
     }
 
-    /** Gives a slab a new run, with the writes that are settled. */
+    /** Gives a slab a new run, with the writes that are settled. The keys that have come to its classes take their places in it. */
     public void merge(int slab, Rewrite rewrite) {
-        rewrite(slab, rewrite, null, null);
+        long most = followedBytes() + cache.budgetBytes() / MOVED_SHARE;
+        boolean filled = homes.wear(slab) == 0
+                || new KeyMover(this, homes, homes.listing().orElseThrow())
+                        .fill(slab, () -> followedBytes() <= most, rewrite.checkpoint());
+        Optional<Relayout> relayout = homes.plan(slab, slabs.get(slab).slotsWithRows(), rewrite.checkpoint());
+        // It is then due again.
+        relayout.filter(_ -> !filled).ifPresent(planned -> planned.cells().wear = homes.wear(slab) / 2);
+        rewrite(slab, rewrite, null, relayout.orElse(null));
+        homes.settle(rewrite.checkpoint());
     }
 
-    /** As {@link #merge}, and with the rows that have been gathered for it. */
+    /** Gives a slab a new run, with the rows that have been gathered for it too. No key moves. */
     public void load(int slab, Rewrite rewrite, Loader loader) {
         rewrite(slab, rewrite, loader, null);
         loader.free(slab);
     }
 
-    /** As {@link #merge}, in the order of another epoch of its shard. */
-    public void renumber(LearntNumbers next, Rewrite rewrite) {
-        int slab = next.name().shard();
-        rewrite(slab, rewrite, null, homes.plan(next, slabs.get(slab).slotsWithRows()));
-        homes.rewriteAdopted(rewrite.checkpoint());
-    }
-
-    private void rewrite(int number, Rewrite rewrite, Loader loader, Homes.Relayout relayout) {
-        Slab old = slabs.get(number);
+    private void rewrite(int number, Rewrite rewrite, Loader loader, Relayout relayout) {
+Slab old = slabs.get(number);
         SlabView view = old == null ? null : old.view();
         long heapBytes = borrowFor((loader == null ? 0 : loader.rows(number)) + rowsOf(number));
         Run run;
         try {
             List<Picked> sources = new ArrayList<>();
             if (view != null) {
-                IntUnaryOperator moves =
-                        slot -> old.vacated().get(slot) ? Homes.NONE : relayout == null ? slot : relayout.slotFor(slot);
+                IntUnaryOperator moves = movesOf(number, relayout);
                 int[] tailSlots = Arrays.copyOf(view.tail.keys(), view.tail.size());
                 sources.add(pickSettled(view.run.table(), view.run.slots(), view.runEnds, moves, rewrite));
                 sources.add(pickSettled(view.tail, tailSlots, view.tailEnds, moves, rewrite));
@@ -338,8 +309,13 @@ public final class Slabs implements AutoCloseable {
             run.release();
             throw e;
         }
-        replace(number, new Slab(run, rewrite.columns()), rewrite.settled(), relayout)
-                .ifPresent(Run::release);
+        replace(number, new Slab(run, rewrite.columns()), rewrite.settled(), relayout);
+    }
+
+    /** As {@link Relayout#moves}. The relayout may be null. */
+    private IntUnaryOperator movesOf(int number, Relayout relayout) {
+        GrowingBits vacated = homes.slots(number).vacated;
+        return slot -> relayout != null ? relayout.moves()[slot] : vacated.has(slot) ? Relayout.DROPPED : slot;
     }
 
     /** The rows that every reader from now on is past the start of, and that some may not be past the end of. It overwrites the slots. */
@@ -352,7 +328,7 @@ public final class Slabs implements AutoCloseable {
                 rewrite.checkpoint().run();
             }
             int slot = moves.applyAsInt(slots[row]);
-            if (slot != Homes.NONE && !ended.get(row) && rewrite.settled().reaches(source.name(row))) {
+            if (slot >= 0 && !ended.get(row) && rewrite.settled().reaches(source.name(row))) {
                 rows[count] = row;
                 slots[count++] = slot;
             }
@@ -360,67 +336,68 @@ public final class Slabs implements AutoCloseable {
         return new Picked(source, rows, slots, count);
     }
 
-    /** Gives the run that is no longer needed. */
-    private synchronized Optional<Run> replace(int number, Slab fresh, Sight settled, Homes.Relayout relayout) {
-        if (closed) {
-            return Optional.of(fresh.run());
-        }
-        fresh.firstRound = round;
+    /** Frees the run that is no longer needed. */
+    private void replace(int number, Slab fresh, Sight settled, Relayout relayout) {
         Slab old = slabs.get(number);
-        if (old == null) {
-            slabs.set(number, fresh);
-            return Optional.empty();
-        }
         Slots before = homes.slots(number);
+        IntUnaryOperator moves = movesOf(number, relayout);
+        IntUnaryOperator addresses = slot -> switch (moves.applyAsInt(slot)) {
+            case Relayout.DROPPED -> Homes.NONE;
+            case Relayout.HOMELESS -> homes.assign(before.id(slot));
+            default -> homes.address(number, moves.applyAsInt(slot));
+        };
         try {
             whileMoving(() -> {
+                fresh.firstRound = round;
                 slabs.set(number, fresh);
                 if (relayout != null) {
                     homes.adopt(number, relayout);
                 }
-                carryOver(
-                        old,
-                        settled,
-                        slot -> relayout == null ? homes.home(number, slot) : homes.assign(before.id(slot)));
+                if (old != null) {
+                    carryOver(old, settled, addresses);
+                }
             });
-        } catch (RuntimeException | Error e) {
-            old.run().release();
-            throw e;
+        } finally {
+            Optional.ofNullable(fresh.equals(slabs.get(number)) ? old : fresh)
+                    .ifPresent(unused -> unused.run().release());
         }
-        return Optional.of(old.run());
     }
 
-    /** Half a move cannot be undone, so a failure frees all the slabs. */
-    private void whileMoving(Runnable move) {
-        long stamp = moving.writeLock();
-        try {
-            move.run();
-        } catch (RuntimeException | Error e) {
-            close();
-            throw e;
-        } finally {
-            moving.unlockWrite(stamp);
-        }
+    /** No scan begins and no write is followed meanwhile. Half a move cannot be undone, so a failure frees all the slabs. */
+    void whileMoving(Runnable move) {
+        homes.change(() -> {
+            synchronized (this) {
+                try {
+                    if (!closed) {
+                        move.run();
+                    }
+                } catch (RuntimeException | Error e) {
+                    close();
+                    throw e;
+                }
+            }
+        });
     }
 
     /** Follows once more the writes that a new run has not taken in. */
-    private void carryOver(Slab old, Sight settled, IntUnaryOperator homeOfSlot) {
+    private void carryOver(Slab old, Sight settled, IntUnaryOperator addresses) {
         SlabView view = old.view();
         Transfer transfer = new Transfer(view.tail);
         for (int row = 0; row < view.tail.size(); row++) {
-            int slot = view.tail.keys()[row];
             long name = view.tail.name(row);
-            if (settled.has(RowName.member(name))
-                    && !settled.reaches(name)
-                    && !old.vacated().get(slot)) {
-                transfer.add(row, homeOfSlot.applyAsInt(slot));
+            int address = settled.has(RowName.member(name)) && !settled.reaches(name)
+                    ? addresses.applyAsInt(view.tail.keys()[row])
+                    : Homes.NONE;
+            if (address != Homes.NONE) {
+                transfer.add(row, address);
             }
         }
         transfer.publish();
         Ends.Visitor again = (_, slot, name, at, inRound) -> {
             int member = RowName.member(name);
-            if (settled.has(member) && at > settled.of(member) && !old.vacated().get(slot)) {
-                end(homeOfSlot.applyAsInt(slot), name, at, inRound);
+            int address = settled.has(member) && at > settled.of(member) ? addresses.applyAsInt(slot) : Homes.NONE;
+            if (address != Homes.NONE) {
+                end(address, name, at, inRound);
             }
         };
         view.runEnds.forEach(again);
@@ -469,65 +446,41 @@ public final class Slabs implements AutoCloseable {
         return heapBytes;
     }
 
-    /** Whether some key with an unnumbered home may have got a number since. */
-    public boolean hasKeysToMove() {
-        return homes.hasClaims();
-    }
-
-    /** Moves the rows of some such keys to the tails of their numbers. */
-    public void moveKeys(Runnable checkpoint) {
-        long most = followedBytes() + cache.budgetBytes() / MOVED_SHARE;
-        for (int number = 0; number < count(); number++) {
-            Run run = slabs.get(number).run();
-            IntPredicate small = slot -> run.startOf(slot + 1) - run.startOf(slot) <= MOST_ROWS_OF_MOVED_KEY.value();
-            int end = homes.setClaimed(number, false) ? homes.slots(number).base() : 0;
-            for (int from = 0; from < end; from += SLOTS_AT_ONCE) {
-                checkpoint.run();
-                if (followedBytes() > most) {
-                    homes.setClaimed(number, true);
-                    return;
-                }
-                Map<Integer, Integer> claims = homes.claims(number, from, Math.min(end, from + SLOTS_AT_ONCE), small);
-                if (!claims.isEmpty()) {
-                    awaitRetries(checkpoint);
-                    move(number, claims);
-                }
-            }
-        }
-    }
-
-    private synchronized void move(int number, Map<Integer, Integer> newHomes) {
-        Slab slab = slabs.get(number);
-        SlabView view = slab.view();
-        BitSet leaving = new BitSet();
-        newHomes.keySet().forEach(leaving::set);
+    /** How many rows a slot has, ended or not, or else at least so many. */
+    synchronized int rowsAt(int address, int enough) {
         if (closed) {
-            return;
+            return enough;
         }
-        whileMoving(() -> {
-            Transfer sorted = new Transfer(view.run.table());
-            newHomes.forEach((slot, home) -> {
-                IntStream.range(view.run.startOf(slot), view.run.startOf(slot + 1))
-                        .forEach(row -> sorted.add(row, home));
-                homes.promote(homes.slots(homes.slabOf(home)).id(homes.slotOf(home)), home);
-            });
-            sorted.publish();
-            Transfer added = new Transfer(view.tail);
-            for (int row = 0; row < view.tail.size(); row++) {
-                if (leaving.get(view.tail.keys()[row])) {
-                    added.add(row, newHomes.get(view.tail.keys()[row]));
-                }
-            }
-            added.publish();
-            Ends.Visitor again = (_, slot, name, at, inRound) -> {
-                if (leaving.get(slot)) {
-                    end(newHomes.get(slot), name, at, inRound);
-                }
-            };
-            view.runEnds.forEach(again);
-            view.tailEnds.forEach(again);
-            slab.vacated().or(leaving);
+        SlabView view = slabs.get(homes.slabOf(address)).view();
+        int slot = homes.slotOf(address);
+        int[] rows = {view.run.hasRows(slot) ? view.run.startOf(slot + 1) - view.run.startOf(slot) : 0};
+        view.chains.visit(slot, view.tail.size(), _ -> ++rows[0] < enough);
+        return rows[0];
+    }
+
+    /** Adds all the rows of one slot to another, and ends those that have ended, since a reader may be behind that. Only {@link #whileMoving}. */
+    void copyRows(int from, int to) {
+        SlabView view = slabs.get(homes.slabOf(from)).view();
+        int slot = homes.slotOf(from);
+        Ends.Visitor again = (_, _, name, at, inRound) -> end(to, name, at, inRound);
+        if (view.run.hasRows(slot)) {
+            copyRows(view.run.table(), IntStream.range(view.run.startOf(slot), view.run.startOf(slot + 1)), view.runEnds, to, again);
+        }
+        IntStream.Builder added = IntStream.builder();
+        view.chains.visit(slot, view.tail.size(), row -> {
+            added.add(row);
+            return true;
         });
+        copyRows(view.tail, added.build(), view.tailEnds, to, again);
+    }
+
+    private void copyRows(Rows source, IntStream rows, Ends ends, int to, Ends.Visitor again) {
+        Transfer transfer = new Transfer(source);
+        rows.forEach(row -> {
+            transfer.add(row, to);
+            ends.visit(row, again);
+        });
+        transfer.publish();
     }
 
     public boolean have(Aids aids) {

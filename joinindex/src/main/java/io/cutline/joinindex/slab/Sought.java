@@ -1,185 +1,105 @@
 package io.cutline.joinindex.slab;
 
-import io.cutline.core.cpu.CpuScheduler;
+import io.cutline.core.cpu.Effort;
 import io.cutline.shard.join.IndexJoin;
 import io.cutline.shard.join.KeyIds;
 import io.cutline.shard.join.Morsels;
 import io.cutline.shard.numbering.NumberSet;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
-import org.apache.lucene.internal.hppc.LongIntHashMap;
+import org.apache.lucene.internal.hppc.IntArrayList;
+import org.apache.lucene.internal.hppc.IntIntHashMap;
 
-/** What a scan wants of each slab: its members, at the homes of their keys. */
+/** What a scan wants of each slab: its members, at the slots that have their keys' rows. One thread adds them. */
 public final class Sought {
-    /** Sets of fewer bytes are opened on one thread. */
-    private static final int BYTES_FOR_HELPERS = 32 << 10;
+    private static final int MEMBERS_AT_ONCE = 512;
 
-    private static final int BYTES_PER_DETOUR = 20;
-
-    private final Homes homes;
-    private final Wanted[] bySlab;
-
-    /** In the order of their places. */
-    private final List<Detours> detours;
-
-    /** Members whose rows are found by way of their ids: aliases, numbers of an epoch that the slab is not in, and plain keys. */
-    private static final class Detours {
-        private int[] ids = {};
-        private int[] codes = {};
-        private int[] places = {};
-        private int[] homes;
-        private int count;
-
-        void add(int id, int code, int place) {
-            if (count == ids.length) {
-                ids = Arrays.copyOf(ids, 2 * count + 8);
-                codes = Arrays.copyOf(codes, ids.length);
-                places = Arrays.copyOf(places, ids.length);
-            }
-            ids[count] = id;
-            codes[count] = code;
-            places[count++] = place;
-        }
-
-        void findHomes(Homes all) {
-            homes = new int[count];
-            for (int i = 0; i < count; i++) {
-                homes[i] = all.of(ids[i]);
-            }
-        }
+    /** What a scan needs of its members beside their codes. */
+    public enum Care {
+        NONE,
+        /** That those of one key are at one slot, the first one first. */
+        KEYS,
+        /** That, and their places. */
+        PLACES
     }
 
-    private Sought(Homes homes, int lists) {
+    private final Homes homes;
+    private final Care care;
+    private final boolean givesHomes;
+    private final LongConsumer charge;
+    private final Wanted[] bySlab;
+    private long unchargedBytes;
+
+    // The members whose homes are yet to be looked up.
+    private final int[] ids = new int[MEMBERS_AT_ONCE];
+    private final int[] codes = new int[MEMBERS_AT_ONCE];
+    private final int[] places = new int[MEMBERS_AT_ONCE];
+    private final int[] found = new int[MEMBERS_AT_ONCE];
+    private int pending;
+
+    /** The id and the place of each member whose key has no home, if places matter. */
+    private final IntArrayList homeless = new IntArrayList();
+
+    /**
+     * @param givesHomes whether a key that has no home gets one
+     * @param charge is given the bytes that it takes of the heap
+     */
+    public Sought(Homes homes, Care care, boolean givesHomes, LongConsumer charge) {
         this.homes = homes;
+        this.care = care;
+        this.givesHomes = givesHomes;
+        this.charge = charge;
         bySlab = new Wanted[homes.slabs()];
-        detours = Stream.generate(Detours::new).limit(lists).toList();
     }
 
     /** For a list of distinct ids, and any {@link KeyIds#NONE}. A member's place is its position. */
     public static Sought ofIds(Homes homes, int[] ids) {
-        Sought sought = new Sought(homes, 1);
-        Detours all = sought.detours.getFirst();
-        all.ids = ids;
-        all.codes = ids;
-        all.places = new int[ids.length];
-        Arrays.setAll(all.places, place -> place);
-        all.count = ids.length;
-        all.findHomes(homes);
-        sought.addDetours();
-        return sought;
+        Sought sought = new Sought(homes, Care.PLACES, false, _ -> {});
+        for (int place = 0; place < ids.length; place++) {
+            sought.addMember(ids[place], 0, place);
+        }
+        return sought.finish();
     }
 
     /**
-     * For the places of a join from one up to another. A member's code is its tag by code.
+     * Adds the places of a join from one up to another. A member's code is its tag by code.
      *
      * @param learnt for each set, and knows all its extent
      */
-    public static Sought of(Homes homes, IndexJoin join, List<LearntNumbers> learnt, int from, int to) {
-        return open(homes, join, learnt, from, to).addDetours();
-    }
-
-    /** About what {@link #of} would take of the heap. */
-    public static long bytesOf(Homes homes, IndexJoin join, List<LearntNumbers> learnt, int from, int to) {
-        long bytes = 0;
-        for (int i = 0, place = 0;
-                i < learnt.size();
-                place += join.sets().get(i++).size()) {
-            NumberSet set = join.sets().get(i);
-            long members = Math.max(0, Math.min(place + set.size(), to) - Math.max(place, from));
-            Slots slots = homes.slots(set.extent().name().shard());
-            boolean direct = slots.numbers == null || learnt.get(i).equals(slots.numbers);
-            bytes += direct ? (long) Wanted.BYTES_PER_ENTRY * entriesOf(set, members) : 0;
-            bytes += (long) ((BYTES_PER_DETOUR + Wanted.BYTES_PER_ENTRY) * members * (direct ? slots.aliasShare() : 1));
-        }
-        return bytes;
-    }
-
-    /** About one for each run or lone number, one for each block within a run, and one for each alias. */
-    private static int entriesOf(NumberSet set, long mostMembers) {
-        long members = Math.min(set.size(), mostMembers);
-        return (int) (Math.min(members, set.sizeInBytes() * 5 / 8) + members / 40);
-    }
-
-    /** For all the places of a join, whose keys are given homes if they have none. */
-    public static Sought withHomes(Homes homes, IndexJoin join, List<LearntNumbers> learnt) {
-        Sought sought = open(homes, join, learnt, 0, join.size());
-        for (Detours some : sought.detours) {
-            for (int i = 0; i < some.count; i++) {
-                some.homes[i] = some.ids[i] == KeyIds.NONE ? Homes.NONE : homes.assign(some.ids[i]);
-            }
-        }
-        return sought.addDetours();
-    }
-
-    private static Sought open(Homes homes, IndexJoin join, List<LearntNumbers> learnt, int from, int to) {
+    public Sought addNumbers(IndexJoin join, List<LearntNumbers> learnt, int from, int to) {
         List<NumberSet> sets = join.sets();
-        Sought sought = new Sought(homes, sets.size());
-        List<Runnable> openers = new ArrayList<>();
-        long bytes = 0;
         for (int i = 0, place = 0; i < sets.size(); place += sets.get(i++).size()) {
-            NumberSet set = sets.get(i);
-            if (Math.max(place, from) < Math.min(place + set.size(), to)) {
-                openers.add(sought
-                .new Opener(set, learnt.get(i), sought.detours.get(i), join.codeBases()[i], place, from, to));
-                bytes += set.sizeInBytes();
+            if (Math.max(place, from) < Math.min(place + sets.get(i).size(), to)) {
+                sets.get(i).forEach(new Opener(learnt.get(i), join.codeBases()[i], place, from, to));
             }
         }
-        if (bytes < BYTES_FOR_HELPERS) {
-            openers.forEach(Runnable::run);
-        } else {
-            CpuScheduler.forEach(openers.size(), i -> openers.get(i).run());
-        }
-        return sought;
+        return finish();
+    }
+
+    /** Adds the members of some classes, which have no places. False if the keys are not listed by those. */
+    public boolean addClasses(ClassChoice choice) {
+        assert care != Care.PLACES;
+        Listing listing = homes.listing().orElse(null);
+        boolean listed = listing != null && listing.find(choice, care == Care.KEYS, this);
+        finish();
+        return listed;
     }
 
     /** Reads one set. */
-    private final class Opener implements Runnable, NumberSet.Sink {
-        private final NumberSet set;
+    private final class Opener implements NumberSet.Sink {
         private final LearntNumbers numbers;
-        private final Detours own;
         private final int codeBase;
         private final int from;
         private final int to;
         private int place;
 
-        // Null, and unused, unless the slab's slots are the set's numbers.
-        private Wanted direct;
-        private long[] aliases;
-        private int firstBlock;
-
-        Opener(NumberSet set, LearntNumbers numbers, Detours own, int codeBase, int place, int from, int to) {
-            this.set = set;
+        Opener(LearntNumbers numbers, int codeBase, int place, int from, int to) {
             this.numbers = numbers;
-            this.own = own;
             this.codeBase = codeBase;
             this.place = place;
             this.from = from;
             this.to = to;
-        }
-
-        @Override
-        public void run() {
-            int shard = numbers.name().shard();
-            homes.place(numbers);
-            Slots slots = homes.slots(shard);
-            if (numbers.equals(slots.numbers) && slots.placed() >= set.extent().count()) {
-                direct = new Wanted(slots, entriesOf(set, (long) to - from));
-                aliases = slots.aliasBits();
-                firstBlock = slots.base() / Long.SIZE;
-            }
-            set.forEach(this);
-            if (direct != null) {
-                listAliases();
-                direct.sorted = direct.count;
-                bySlab[shard] = direct;
-            }
-            for (int i = 0; i < own.count; i++) {
-                own.ids[i] = numbers.id(own.ids[i]);
-            }
-            own.findHomes(homes);
         }
 
         @Override
@@ -191,44 +111,16 @@ public final class Sought {
                 some = lowest(keys, to - first) & ~lowest(keys, from - first);
                 first = Math.max(first, from);
             }
-            if (direct == null) {
-                addEach(block, some, some, codeBase + code, first);
-            } else if (some != 0) {
-                direct.add(firstBlock + block, some, codeBase + code, first);
+            if (pending + Long.SIZE > MEMBERS_AT_ONCE) {
+                lookUp();
             }
-        }
-
-        private void listAliases() {
-            for (int first = 0; first < direct.count; first += Long.SIZE) {
-                // Without a branch, so that the cache misses overlap.
-                long withAliases = 0;
-                for (int entry = first; entry < Math.min(direct.count, first + Long.SIZE); entry++) {
-                    long chosen = aliasesOf(entry);
-                    withAliases |= (chosen | -chosen) >>> 63 << entry;
-                }
-                for (; withAliases != 0; withAliases &= withAliases - 1) {
-                    int entry = first + Long.numberOfTrailingZeros(withAliases);
-                    int block = direct.blocks[entry] - firstBlock;
-                    addEach(
-                            block,
-                            direct.slots[entry],
-                            aliasesOf(entry),
-                            direct.codes[entry],
-                            direct.firstPlaces[entry]);
-                }
+            int at = pending;
+            for (; some != 0; some &= some - 1, at++) {
+                ids[at] = numbers.id(block << 6 | Long.numberOfTrailingZeros(some));
+                codes[at] = codeBase + code;
+                places[at] = first++;
             }
-        }
-
-        private long aliasesOf(int entry) {
-            return direct.slots[entry] & aliases[direct.blocks[entry] - firstBlock];
-        }
-
-        /** Until all are listed, they have their numbers in place of ids. */
-        private void addEach(int block, long all, long chosen, int code, int firstPlace) {
-            for (long left = chosen; left != 0; left &= left - 1) {
-                int bit = Long.numberOfTrailingZeros(left);
-                own.add(block << 6 | bit, code, firstPlace + Long.bitCount(all & ~(-1L << bit)));
-            }
+            pending = at;
         }
     }
 
@@ -237,19 +129,72 @@ public final class Sought {
         return count <= 0 ? 0 : count >= Long.SIZE ? bits : Long.expand(~(-1L << count), bits);
     }
 
-    private Sought addDetours() {
-        for (Detours some : detours) {
-            for (int i = 0; i < some.count; i++) {
-                // An alias in a set that was opened later may have become its home meanwhile.
-                int home = some.homes[i] != Homes.NONE ? some.homes[i] : homes.of(some.ids[i]);
-                some.homes[i] = home;
-                if (home != Homes.NONE) {
-                    int slab = homes.slabOf(home);
-                    if (bySlab[slab] == null) {
-                        bySlab[slab] = new Wanted(homes.slots(slab), 3 * some.count / (2 * bySlab.length) + 2);
-                    }
-                    bySlab[slab].add(homes.slotOf(home) >>> 6, 1L << home, some.codes[i], some.places[i]);
+    /** Adds one, at its key's home. */
+    void addMember(int id, int code, int place) {
+        if (pending == MEMBERS_AT_ONCE) {
+            lookUp();
+        }
+        ids[pending] = id;
+        codes[pending] = code;
+        places[pending++] = place;
+    }
+
+    /** Adds a member for each of some slots of a block. */
+    void addSlots(int slab, int block, long some, int code) {
+        unchargedBytes += wanted(slab).add(block, some, code, 0);
+    }
+
+    private Wanted wanted(int slab) {
+        if (bySlab[slab] == null) {
+            bySlab[slab] = new Wanted(homes.slots(slab), care == Care.PLACES);
+        }
+        return bySlab[slab];
+    }
+
+    /** Members that follow one another in a block, with one code, share an entry. */
+    private void lookUp() {
+        int count = pending;
+        pending = 0;
+        homes.read(ids, count, found);
+        for (int first = 0, next; first < count; first = next) {
+            int home = found[first] == Homes.NONE ? withoutHome(ids[first], places[first]) : found[first];
+            long some = 1L << home;
+            for (next = first + 1; next < count && home != Homes.NONE; next++) {
+                int other = found[next];
+                if (other >>> 6 != home >>> 6 || other <= home || codes[next] != codes[first]) {
+                    break;
                 }
+                some |= 1L << other;
+                home = other;
+            }
+            if (home != Homes.NONE) {
+                unchargedBytes += wanted(homes.slabOf(home)).add(homes.slotOf(home) >>> 6, some, codes[first], places[first]);
+            }
+        }
+        Effort.spend((long) Integer.BYTES * count);
+        if (unchargedBytes > 0) {
+ charge.accept(unchargedBytes);
+ unchargedBytes = 0;
+}
+}
+
+    /** Gives the home that the key gets, if any. */
+    private int withoutHome(int id, int place) {
+        if (id != KeyIds.NONE && givesHomes) {
+            return homes.assign(id);
+        }
+        if (id != KeyIds.NONE && care == Care.PLACES) {
+            homeless.add(id, place);
+            unchargedBytes += 2 * Long.BYTES;
+        }
+        return Homes.NONE;
+    }
+
+    private Sought finish() {
+        lookUp();
+        for (Wanted wanted : bySlab) {
+            if (wanted != null) {
+                wanted.finish();
             }
         }
         return this;
@@ -266,6 +211,7 @@ public final class Sought {
 
     /** Leaves out each member whose key an earlier one has, and then those below a place. */
     public Sought firstsFrom(int place) {
+        assert place == 0 ? care != Care.NONE : care == Care.PLACES;
         for (Wanted wanted : bySlab) {
             if (wanted != null) {
                 wanted.visitRepeats(0, (handle, _) -> wanted.leaveOut(handle >>> 6, 1L << handle));
@@ -279,26 +225,22 @@ public final class Sought {
         return this;
     }
 
-    /** As {@link Morsels#repeats}, among the places from this one on. */
+    /** As {@link Morsels#repeats}, among the places from this one on. There are none unless places matter. */
     public Morsels.Repeats repeats(int fromPlace) {
         LongStream.Builder pairs = LongStream.builder();
+        IntIntHashMap firsts = new IntIntHashMap();
+        for (int i = 0; i < homeless.size(); i += 2) {
+            int place = homeless.get(i + 1);
+            if (place >= fromPlace && !firsts.putIfAbsent(homeless.get(i), place)) {
+                pairs.add((long) place << Integer.SIZE | firsts.get(homeless.get(i)));
+            }
+        }
         for (Wanted wanted : bySlab) {
-            if (wanted != null) {
+            if (wanted != null && care == Care.PLACES) {
                 wanted.visitRepeats(
                         fromPlace,
                         (handle, first) ->
                                 pairs.add((long) wanted.place(handle) << Integer.SIZE | wanted.place(first)));
-            }
-        }
-        LongIntHashMap homeless = new LongIntHashMap();
-        for (Detours some : detours) {
-            for (int i = 0; i < some.count; i++) {
-                if (some.homes[i] == Homes.NONE
-                        && some.ids[i] != KeyIds.NONE
-                        && some.places[i] >= fromPlace
-                        && !homeless.putIfAbsent(some.ids[i], some.places[i])) {
-                    pairs.add((long) some.places[i] << Integer.SIZE | homeless.get(some.ids[i]));
-                }
             }
         }
         long[] sorted = pairs.build().sorted().toArray();

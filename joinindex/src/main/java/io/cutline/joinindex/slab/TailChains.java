@@ -1,5 +1,6 @@
 package io.cutline.joinindex.slab;
 
+import java.util.function.IntPredicate;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 
@@ -43,6 +44,15 @@ record TailChains(long[] withRows, int[] heads, long[] links) {
         // Whoever sees the head must find its link.
         VarHandle.releaseFence();
         heads[chain] = row + 1;
+    }
+
+    /** Gives a slot's rows below a limit until the taker has had enough. Not while rows are being added. */
+    void visit(int slot, int rows, IntPredicate wantsMore) {
+        for (int link = heads[slot & (heads.length - 1)]; link != 0; link = (int) links[link - 1]) {
+            if (link <= rows && (int) (links[link - 1] >>> Integer.SIZE) == slot && !wantsMore.test(link - 1)) {
+                return;
+            }
+        }
     }
 
     long bytes() {

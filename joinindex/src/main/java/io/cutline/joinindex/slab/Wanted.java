@@ -1,5 +1,6 @@
 package io.cutline.joinindex.slab;
 
+import org.apache.lucene.internal.hppc.IntLongHashMap;
 import io.cutline.shard.join.NoRoomException;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -8,47 +9,60 @@ import java.util.stream.LongStream;
 import org.apache.lucene.internal.hppc.IntIntHashMap;
 
 /**
- * What a scan wants of one slab, as <i>entries</i>: some slots of one block, for members that have one code and consecutive places. A
- * member is known by a <i>handle</i>, which is its entry and then six bits for its slot. For one thread at a time.
+ * What a scan wants of one slab, as <i>entries</i>: some slots of one block, for members that have one code and, if those matter,
+ * consecutive places. Of the members of one slot, the first comes first. A member is known by a <i>handle</i>, which is its entry and then six bits for its slot. For one thread at a time.
  */
 public final class Wanted {
-    static final int BYTES_PER_ENTRY = 20;
+    private static final int BYTES_PER_ENTRY = 20;
 
     private static final int MOST_ENTRIES = 1 << 25;
+    private static final int FEW_DESCENTS = 8;
+    private static final int BLOCKS_PER_SORTED_ENTRY = 4;
 
-    int[] blocks;
-    long[] slots;
-    int[] codes;
-    int[] firstPlaces;
+    int[] blocks = {};
+    long[] slots = {};
+    int[] codes = {};
+    int[] firstPlaces = {};
     int count;
-
-    /** So many of the first entries are in the order of their blocks. Each of the rest has one slot. */
-    int sorted;
 
     /** By entry, the members whose rows are not wanted, or not any more. Null while there are none. */
     private long[] done;
 
     private final Slots keys;
 
-    Wanted(Slots keys, int expected) {
+    private final boolean keepsPlaces;
+
+    /** Every entry's block is below this. */
+    private int blockLimit;
+
+    /** By block, its last entry plus one. Null unless entries are dense, and can be merged. */
+    private int[] lastOfBlock;
+
+    Wanted(Slots keys, boolean keepsPlaces) {
         this.keys = keys;
-        blocks = new int[expected];
-        slots = new long[expected];
-        codes = new int[expected];
-        firstPlaces = new int[expected];
+        this.keepsPlaces = keepsPlaces;
     }
 
-    void add(int block, long some, int code, int firstPlace) {
-        if (count == blocks.length) {
-            grow();
+    /** Gives how many more bytes it takes. */
+    int add(int block, long some, int code, int firstPlace) {
+        int last = lastOfBlock == null || block >= lastOfBlock.length ? -1 : lastOfBlock[block] - 1;
+        if (last >= 0 && codes[last] == code && (slots[last] & some) == 0) {
+            slots[last] |= some;
+            return 0;
         }
+        int bytes = count == blocks.length ? grow() : 0;
         blocks[count] = block;
         slots[count] = some;
         codes[count] = code;
         firstPlaces[count++] = firstPlace;
+        blockLimit = Math.max(blockLimit, block + 1);
+        if (lastOfBlock != null && block < lastOfBlock.length) {
+            lastOfBlock[block] = count;
+        }
+        return bytes;
     }
 
-    private void grow() {
+    private int grow() {
         if (count >= MOST_ENTRIES) {
             throw new NoRoomException();
         }
@@ -58,6 +72,44 @@ public final class Wanted {
         codes = Arrays.copyOf(codes, length);
         firstPlaces = Arrays.copyOf(firstPlaces, length);
         done = done == null ? null : Arrays.copyOf(done, length);
+        if (!keepsPlaces && lastOfBlock == null && count > Math.max(Long.SIZE, keys.size() >>> 8)) {
+            lastOfBlock = new int[(keys.size() >>> 6) + 1];
+            for (int entry = 0; entry < count; entry++) {
+                lastOfBlock[blocks[entry]] = entry + 1;
+            }
+        }
+        return BYTES_PER_ENTRY * (length - count);
+    }
+
+    /** Sorts the entries by block where they are dense, so that each line of memory is fetched once. Those of a block keep their order. */
+    void finish() {
+        lastOfBlock = null;
+        int descents = 0;
+        for (int entry = 1; entry < count; entry++) {
+            descents += (blocks[entry] - blocks[entry - 1]) >>> 31;
+        }
+        if (descents < FEW_DESCENTS || count < blockLimit / BLOCKS_PER_SORTED_ENTRY) {
+            return;
+        }
+        int[] next = new int[blockLimit + 1];
+        for (int entry = 0; entry < count; entry++) {
+            next[blocks[entry] + 1]++;
+        }
+        for (int block = 0; block < blockLimit; block++) {
+            next[block + 1] += next[block];
+        }
+        Wanted before = fresh();
+        blocks = new int[count];
+        slots = new long[count];
+        codes = new int[count];
+        firstPlaces = new int[count];
+        for (int entry = 0; entry < count; entry++) {
+            int at = next[before.blocks[entry]]++;
+            blocks[at] = before.blocks[entry];
+            slots[at] = before.slots[entry];
+            codes[at] = before.codes[entry];
+            firstPlaces[at] = before.firstPlaces[entry];
+        }
     }
 
     /** The slots of an entry whose rows are still wanted. */
@@ -76,29 +128,6 @@ public final class Wanted {
 
     private int rankInEntry(int handle) {
         return Long.bitCount(slots[handle >>> 6] & ~(-1L << handle));
-    }
-
-    /** For each unsorted entry, the last sorted one whose block is no later, or -1. The searches go in step, so none waits for its loads. */
-    private int[] sortedBeforeEach() {
-        int[] found = new int[count - sorted];
-        Arrays.fill(found, -1);
-        for (int step = Integer.highestOneBit(sorted); step > 0; step >>>= 1) {
-            for (int i = 0; i < found.length; i++) {
-                int tried = Math.min(found[i] + step, sorted - 1);
-                found[i] += (tried - found[i]) & ~((blocks[sorted + i] - blocks[tried]) >> 31);
-            }
-        }
-        return found;
-    }
-
-    /** The member of the sorted entries up to this one that has a slot, or -1. */
-    private int handleOf(int slot, int lastEntry) {
-        for (int entry = lastEntry; entry >= 0 && blocks[entry] == slot >>> 6; entry--) {
-            if ((slots[entry] >>> slot & 1) != 0) {
-                return entry << 6 | (slot & 63);
-            }
-        }
-        return -1;
     }
 
     /** Writes each member's place, or its code. For the code, a handle need not have the slot's bits. */
@@ -135,13 +164,13 @@ public final class Wanted {
 
     /** The same entries, for a scan that leaves members out as it goes. */
     public Wanted fresh() {
-        Wanted same = new Wanted(keys, 0);
+        Wanted same = new Wanted(keys, keepsPlaces);
         same.blocks = blocks;
         same.slots = slots;
         same.codes = codes;
         same.firstPlaces = firstPlaces;
         same.count = count;
-        same.sorted = sorted;
+        same.blockLimit = blockLimit;
         same.done = done == null ? null : done.clone();
         return same;
     }
@@ -166,36 +195,32 @@ public final class Wanted {
         void visit(int handle, int firstHandle);
     }
 
-    /**
-     * Gives each member whose slot one with a lower place has too, and the first of those, among the places from one on. The sorted entries
-     * have no slot twice, and the rest are in the order of their places.
-     */
+    /** Gives each member whose slot an earlier one has too, and the first of those, among the places from one on. */
     void visitRepeats(int fromPlace, RepeatVisitor visitor) {
-        int[] before = sortedBeforeEach();
-        IntIntHashMap firsts = new IntIntHashMap(count - sorted);
-        for (int entry = sorted; entry < count; entry++) {
-            if (firstPlaces[entry] >= fromPlace) {
-                int handle = entry << 6 | Long.numberOfTrailingZeros(slots[entry]);
+        long[] seen = new long[count > 1 ? blockLimit : 0];
+        IntLongHashMap repeated = new IntLongHashMap();
+        for (int entry = 0; entry < count && count > 1; entry++) {
+            long again = seen[blocks[entry]] & slots[entry];
+            seen[blocks[entry]] |= slots[entry];
+            if (again != 0) {
+                repeated.put(blocks[entry], repeated.get(blocks[entry]) | again);
+            }
+        }
+        if (repeated.isEmpty()) {
+            return;
+        }
+        Arrays.fill(seen, 0);
+        repeated.forEach(block -> seen[block.key] = block.value);
+        IntIntHashMap firsts = new IntIntHashMap();
+        for (int entry = 0; entry < count; entry++) {
+            for (long left = seen[blocks[entry]] & slots[entry]; left != 0; left &= left - 1) {
+                int handle = entry << 6 | Long.numberOfTrailingZeros(left);
                 int slot = blocks[entry] << 6 | (handle & 63);
-                int first = firsts.getOrDefault(slot, -1);
-                if (first < 0) {
-                    first = earlierOf(handleOf(slot, before[entry - sorted]), handle, fromPlace, visitor);
-                    firsts.put(slot, first);
-                }
-                if (first != handle) {
-                    visitor.visit(handle, first);
+                if (place(handle) >= fromPlace && !firsts.putIfAbsent(slot, handle)) {
+                    visitor.visit(handle, firsts.get(slot));
                 }
             }
         }
-    }
-
-    /** Of a slot's sorted member, or -1, and its first other one. If the sorted one is the later, it is visited. */
-    private int earlierOf(int atHome, int other, int fromPlace, RepeatVisitor visitor) {
-        if (atHome >= 0 && place(atHome) > place(other)) {
-            visitor.visit(atHome, other);
-            return other;
-        }
-        return atHome >= 0 && place(atHome) >= fromPlace ? atHome : other;
     }
 
     /** The handles of the members that have been left out. */
@@ -270,11 +295,11 @@ public final class Wanted {
 
     /** One of some shares that have no slot in common. */
     public Wanted share(int share, int shares) {
-        Wanted some = new Wanted(keys, count / shares + 1);
+        Wanted some = new Wanted(keys, true);
         for (int entry = 0; entry < count; entry++) {
             if ((blocks[entry] >>> 2) % shares == share) {
                 some.add(blocks[entry], slots[entry], codes[entry], firstPlaces[entry]);
-                some.sorted += entry < sorted ? 1 : 0;
+                
                 if (done != null) {
                     some.leaveOut(some.count - 1, done[entry]);
                 }

@@ -259,7 +259,7 @@ final class JoinIndexBenchmark {
     private Slabs build() {
         List<Stored> columns = demand.wanted.columns();
         MadeUpData.STATUSES.forEach(columns.getLast().dictionary()::intern);
-        Projection projection = demand.keeper.create(MadeUpData.ORDERS);
+        Projection projection = demand.keeper.create(MadeUpData.ORDERS, crew.checkpoint());
         slabs = projection.slabs();
         List<Member> members = live.stream()
                 .map(shard -> new Member(shard.settings().shard(), shard, columns, shard.maxSeqNo()))

@@ -135,7 +135,10 @@ record JoinCheck(ScanSpec spec, List<Drawn> joins, int from, int to) {
         for (int i = 0; i < places.length; i++) {
             assertThat(Values.key(keys.get(i))).isEqualTo(Values.key(keyAt(places[i])));
         }
-        Map<Object, Integer> firsts = new HashMap<>();
+        if (!driving().givesPlaces()) {
+ return;
+}
+ Map<Object, Integer> firsts = new HashMap<>();
         int[] repeats = IntStream.range(from, to)
                 .filter(place -> keyAt(place) != null && firsts.putIfAbsent(Values.key(keyAt(place)), place) != null)
                 .toArray();

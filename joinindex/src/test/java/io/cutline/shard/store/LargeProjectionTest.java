@@ -168,7 +168,7 @@ class LargeProjectionTest {
 
                 assertThat(memory.usedBytes() > 0).isEqualTo(built);
                 projections
-                        .read(newest, need, (homes, _) -> Sought.ofIds(homes, new int[1]))
+                        .read(newest, need, (homes, _) -> Optional.of(Sought.ofIds(homes, new int[1])))
                         .ifPresent(ProjectedRows::close);
                 assertThat(projections.scansServed()).isEqualTo(built ? 1 : 0);
             }

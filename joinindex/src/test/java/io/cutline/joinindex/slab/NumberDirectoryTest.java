@@ -1,5 +1,7 @@
 package io.cutline.joinindex.slab;
 
+import java.util.HashMap;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.core.data.Type;
@@ -17,12 +19,12 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A located set must have every number of its extent that spells a key, whatever is learnt while the keys are looked up. */
-class HomesTest {
+class NumberDirectoryTest {
     private static final long WANTED = 7;
     private static final int KEYS = 60;
 
     private final KeyIds ids = new KeyIds(Type.BIGINT, null, new CodeDictionary(List.of(), _ -> true));
-    private final Homes homes = new Homes(1, 1);
+    private final NumberDirectory directory = new NumberDirectory(1);
     private final LearntNumbers first = epoch(1);
 
     private static LearntNumbers epoch(long number) {
@@ -37,9 +39,9 @@ class HomesTest {
 
     private NumberSet locate(Runnable afterLookUp) {
         learn(first, WANTED + 1);
-        homes.place(first);
+        directory.follow(List.of(first), 0, () -> {});
         AtomicBoolean happened = new AtomicBoolean();
-        return homes.locate(() -> {
+        return directory.locate(() -> {
                     int[] found = ids.find(Vector.of(Type.BIGINT, List.of(WANTED)));
                     if (!happened.getAndSet(true)) {
                         afterLookUp.run();
@@ -64,7 +66,7 @@ class HomesTest {
 
         NumberSet set = locate(() -> {
             learn(second, WANTED);
-            homes.adopt(0, homes.plan(second, _ -> false));
+            directory.follow(List.of(second), 0, () -> {});
         });
 
         assertThat(set.extent().name()).isEqualTo(second.name());
@@ -72,45 +74,36 @@ class HomesTest {
     }
 
     @Test
-    void everyKeyKeepsItsNumbersThroughEpochsWhetherOrNotItsHomeHasBeenRewritten() {
-        Homes three = new Homes(3, 1);
+    void everyKeyKeepsItsNumbersAtEachStepOfAChangeOfEpoch() {
+        NumberDirectory three = new NumberDirectory(3);
+        Map<NumberingName, LearntNumbers> all = new HashMap<>();
+        LearntNumbers[] followed = new LearntNumbers[3];
         SplittableRandom random = new SplittableRandom(1);
         for (int step = 0; step < 2000; step++) {
             int shard = step < 3 ? step : random.nextInt(3);
             var next = new LearntNumbers(new NumberingName(new UUID(1, 1), shard, "key", step, 0, 0));
+            all.put(next.name(), next);
             random.ints(random.nextInt(30), 0, KEYS).forEach(key -> learn(next, key));
-            if (step < 3) {
-                three.place(next);
-                continue;
-            }
-            Slots old = three.slots(shard);
-            Homes.Relayout relayout =
-                    three.plan(next, slot -> three.of(old.id(slot)) == three.home(shard, slot) && random.nextBoolean());
-            learn(next, random.nextInt(KEYS));
-            learn(old.numbers, random.nextInt(KEYS));
-            three.place(old.numbers);
-            three.assign(ids.intern(random.nextInt(KEYS)));
-            three.adopt(shard, relayout);
-
-            int[] before = IntStream.range(0, ids.size()).map(three::of).toArray();
-            assertEachKeyIsFound(three);
-            if (random.nextBoolean()) {
-                three.rewriteAdopted(() -> {});
-                assertThat(IntStream.range(0, ids.size()).map(three::of).toArray())
-                        .isEqualTo(before);
+            LearntNumbers old = followed[shard];
+            three.follow(List.of(next), 0, () -> {
+                learn(next, random.nextInt(KEYS));
+                if (old != null) {
+                    learn(old, random.nextInt(KEYS));
+                    assertEachKeyIsFound(three, all);
+                }
+            });
+            followed[shard] = next;
+            if (step >= 2) {
+                assertThat(three.notFollowed(List.of(followed))).isEmpty();
+                assertEachKeyIsFound(three, all);
             }
         }
     }
 
-    private void assertEachKeyIsFound(Homes all) {
+    private void assertEachKeyIsFound(NumberDirectory among, Map<NumberingName, LearntNumbers> epochs) {
         int[] every = IntStream.range(0, ids.size()).toArray();
-        for (int id : every) {
-            int home = all.of(id);
-            assertThat(home == Homes.NONE || all.slots(all.slabOf(home)).id(all.slotOf(home)) == id)
-                    .isTrue();
-        }
-        for (NumberSet set : all.locate(() -> every).orElseThrow()) {
-            LearntNumbers numbers = all.layout().get(set.extent().name().shard());
+        for (NumberSet set : among.locate(() -> every).orElseThrow()) {
+            LearntNumbers numbers = epochs.get(set.extent().name());
             assertThat(set.codes())
                     .isEqualTo(
                             IntStream.range(0, numbers.count()).map(numbers::id).toArray());
