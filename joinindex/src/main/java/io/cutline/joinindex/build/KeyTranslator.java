@@ -1,10 +1,9 @@
 package io.cutline.joinindex.build;
 
-import io.cutline.joinindex.slab.KeyOrder;
-import io.cutline.joinindex.slab.KeyClasses;
 import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.cpu.Effort;
-import io.cutline.joinindex.slab.Homes;
+import io.cutline.joinindex.slab.KeyClasses;
+import io.cutline.joinindex.slab.KeyOrder;
 import io.cutline.joinindex.slab.LearntNumbers;
 import io.cutline.joinindex.slab.Link;
 import io.cutline.joinindex.slab.Stored;
@@ -102,7 +101,6 @@ public final class KeyTranslator {
     /** Ends with the questions that are being asked, or are about to be. Null while there are none. */
     private CompletableFuture<Void> round;
 
-    
     private long usedAtTick;
     private boolean full;
     private long fullAtTick;
@@ -121,7 +119,7 @@ public final class KeyTranslator {
         this.source = source;
         this.workshop = workshop;
         this.makeRoom = makeRoom;
- links = new LinkKeeper(new Stored(field, ids.dictionary()), ids);
+        links = new LinkKeeper(new Stored(field, ids.dictionary()), ids);
         field.stillLearntAt(workshop.tick());
         byShard = Stream.<List<Lesson>>generate(ArrayList::new)
                 .limit(origin.shards())

@@ -36,8 +36,7 @@ final class LinkKeeper {
     }
 
     boolean isDue(KeyOrder order) {
-        return isWorn(order)
-                || link.homes().lagsBehind(order);
+        return isWorn(order) || link.homes().lagsBehind(order);
     }
 
     /** A link's homes never move, so only a new one is in order again. */

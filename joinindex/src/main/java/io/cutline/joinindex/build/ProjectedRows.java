@@ -1,6 +1,5 @@
 package io.cutline.joinindex.build;
 
-import java.util.Optional;
 import io.cutline.joinindex.slab.Homes;
 import io.cutline.joinindex.slab.Sight;
 import io.cutline.joinindex.slab.Slabs;
@@ -11,6 +10,7 @@ import io.cutline.shard.column.SharedField;
 import io.cutline.shard.join.KeyIds;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * What a projection has for a scan. Its memory is not freed until this is closed, once. Any thread may read it.

@@ -1,12 +1,12 @@
 package io.cutline.joinindex.build;
 
-import io.cutline.joinindex.slab.NumberDirectory;
 import com.google.common.collect.Lists;
 import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.cpu.Effort;
 import io.cutline.joinindex.slab.Aids;
 import io.cutline.joinindex.slab.Loader;
 import io.cutline.joinindex.slab.LooseRows;
+import io.cutline.joinindex.slab.NumberDirectory;
 import io.cutline.joinindex.slab.Rewrite;
 import io.cutline.joinindex.slab.RowName;
 import io.cutline.joinindex.slab.Sight;
@@ -72,17 +72,17 @@ final class Projection implements AutoCloseable {
 
     /** @param originShards 0 if it has no origin */
     Projection(SharedField key, KeyIds ids, Slabs slabs, int originShards, ColumnCache cache) {
- numbers = new NumberDirectory(originShards);
+        numbers = new NumberDirectory(originShards);
         this.source = new PartRows(key, ids);
         this.slabs = slabs;
         this.cache = cache;
     }
 
     NumberDirectory numbers() {
- return numbers;
-}
+        return numbers;
+    }
 
-Slabs slabs() {
+    Slabs slabs() {
         return slabs;
     }
 
@@ -407,7 +407,8 @@ Slabs slabs() {
     long heapBytes() {
         return slabs.followedBytes()
                 + slabs.homes().heapBytes()
-                + numbers.heapBytes() + (slabs.homes().orderedSlabs() == 0 ? ids().heapBytes() : 0);
+                + numbers.heapBytes()
+                + (slabs.homes().orderedSlabs() == 0 ? ids().heapBytes() : 0);
     }
 
     /** Frees each slab as soon as no scan is reading it. */

@@ -1,11 +1,10 @@
 package io.cutline.joinindex.build;
 
-import io.cutline.joinindex.slab.KeyOrder;
 import com.google.common.collect.Lists;
 import io.cutline.core.data.Column;
 import io.cutline.joinindex.slab.Aids;
 import io.cutline.joinindex.slab.Homes;
-import io.cutline.joinindex.slab.LearntNumbers;
+import io.cutline.joinindex.slab.KeyOrder;
 import io.cutline.joinindex.slab.Rewrite;
 import io.cutline.joinindex.slab.Slabs;
 import io.cutline.joinindex.slab.Stored;
@@ -132,13 +131,14 @@ final class ProjectionMaintainer {
     /** Empty unless it can be given what it lacks. */
     private Optional<Projection> sound(long rows) {
         return projection()
-                .filter(kept -> Objects.equals(kept.ids().dictionary(), key.dictionary()) && !isOutgrown(kept.slabs().homes(), rows));
+                .filter(kept -> Objects.equals(kept.ids().dictionary(), key.dictionary())
+                        && !isOutgrown(kept.slabs().homes(), rows));
     }
 
     /** Whether its rows are better laid out afresh. */
     private boolean isOutgrown(Homes homes, long rows) {
- KeyOrder order = order();
- return SlabCounts.of(rows, learner != null, order.keys()).dwarf(homes) || homes.isScatteredFor(order);
+        KeyOrder order = order();
+        return SlabCounts.of(rows, learner != null, order.keys()).dwarf(homes) || homes.isScatteredFor(order);
     }
 
     private static List<LiveShard> lacking(Projection kept, List<LiveShard> shards, List<Stored> columns) {
@@ -306,7 +306,8 @@ final class ProjectionMaintainer {
 
     /** One with these slabs and no members. It frees them if it fails. */
     Projection over(Slabs slabs, KeyIds ids, Runnable checkpoint) {
-        var fresh = new Projection(key, ids, slabs, learner == null ? 0 : learner.origin().shards(), workshop.cache());
+        var fresh = new Projection(
+                key, ids, slabs, learner == null ? 0 : learner.origin().shards(), workshop.cache());
         try {
             follow(fresh, checkpoint);
             return fresh;
@@ -320,7 +321,8 @@ final class ProjectionMaintainer {
     private void follow(Projection kept, Runnable checkpoint) {
         KeyOrder order = order();
         kept.slabs().homes().follow(order, checkpoint);
-        kept.numbers().follow(order.numberings(), learner == null ? 0 : kept.ids().size(), checkpoint);
+        kept.numbers()
+                .follow(order.numberings(), learner == null ? 0 : kept.ids().size(), checkpoint);
     }
 
     /** Shards that join again have their rows twice for a while, so they take turns where room is short. */
@@ -421,10 +423,10 @@ final class ProjectionMaintainer {
     }
 
     private KeyOrder order() {
- return learner == null ? KeyOrder.NONE : learner.order();
-}
+        return learner == null ? KeyOrder.NONE : learner.order();
+    }
 
-/** Has members give up the fields that are not wanted, and plans how slabs would be written. */
+    /** Has members give up the fields that are not wanted, and plans how slabs would be written. */
     private Rewrite plan(Projection kept, Runnable checkpoint) {
         List<SharedField> fields = wanted.columns().stream().map(Stored::field).toList();
         kept.members().forEach(member -> member.keepColumns(column -> fields.contains(column.field())));
@@ -446,8 +448,10 @@ final class ProjectionMaintainer {
                     Slabs slabs = kept.slabs();
                     Rewrite rewrite = plan(kept, () -> {});
                     KeyOrder order = order();
- boolean worn = !kept.numbers().notFollowed(order.numberings()).isEmpty() || slabs.homes().lagsBehind(order)
-                            || IntStream.range(0, slabs.count()).anyMatch(slab -> slabs.isDue(slab, rewrite));
+                    boolean worn =
+                            !kept.numbers().notFollowed(order.numberings()).isEmpty()
+                                    || slabs.homes().lagsBehind(order)
+                                    || IntStream.range(0, slabs.count()).anyMatch(slab -> slabs.isDue(slab, rewrite));
                     boolean unaided =
                             wanted.links().stream().anyMatch(KeyTranslator::isLinkDue) || !slabs.have(rewrite.aids());
                     return (worn && !isResting(Step.TIDY)) || (unaided && !isResting(Step.AID));
@@ -461,10 +465,10 @@ final class ProjectionMaintainer {
             Slabs slabs = kept.slabs();
             Rewrite rewrite = plan(kept, checkpoint);
             follow(kept, checkpoint);
-for (int slab = 0; slab < slabs.count(); slab++) {
+            for (int slab = 0; slab < slabs.count(); slab++) {
                 if (slabs.isDue(slab, rewrite)) {
                     slabs.merge(slab, kept.settle(rewrite));
- follow(kept, checkpoint);
+                    follow(kept, checkpoint);
                 }
             }
         });

@@ -19,7 +19,6 @@ import io.cutline.shard.part.LiveShard;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -163,7 +162,13 @@ final class Restore implements AutoCloseable {
                     return image;
                 });
                 slabs.put(
-                        position, Slabs.of(images, rows.ordered().length, ids.get(join.driving()), workshop.pool(), workshop.cache()));
+                        position,
+                        Slabs.of(
+                                images,
+                                rows.ordered().length,
+                                ids.get(join.driving()),
+                                workshop.pool(),
+                                workshop.cache()));
             });
         } catch (RuntimeException e) {
             whole = false;

@@ -1,6 +1,5 @@
 package io.cutline.joinindex.build;
 
-import java.util.stream.IntStream;
 import io.cutline.core.wire.Codec;
 import io.cutline.joinindex.slab.Blobs;
 import io.cutline.joinindex.slab.LearntNumbers;
@@ -19,7 +18,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -28,6 +26,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CancellationException;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.lucene.store.DataOutput;
 import org.apache.lucene.util.IOSupplier;
@@ -52,11 +51,7 @@ final class Save implements AutoCloseable {
     record Content(Object identity, int from, int to) {}
 
     private record Image(
-            ProjectionDemand demand,
-            List<Member> members,
-            Sight sight,
-            int orderedSlabs,
-            List<SlabImage> slabs) {}
+            ProjectionDemand demand, List<Member> members, Sight sight, int orderedSlabs, List<SlabImage> slabs) {}
 
     private final Workshop workshop;
     private final Path folder;
@@ -231,7 +226,7 @@ final class Save implements AutoCloseable {
                 used.addAll(List.of(slabs.getLast().tail(), slabs.getLast().rest()));
             }
         }
-        
+
         return new SavedIndex.SlabFiles(
                 image.slabs().getFirst().columns().stream()
                         .map(column -> new SavedIndex.Held(column.field().column(), column.isText()))
@@ -243,7 +238,7 @@ final class Save implements AutoCloseable {
                                 image.sight().of(member.number)))
                         .toList(),
                 IntStream.range(0, image.orderedSlabs()).toArray(),
-slabs);
+                slabs);
     }
 
     private SavedIndex.Learnt write(KeyTranslator learner) throws IOException {

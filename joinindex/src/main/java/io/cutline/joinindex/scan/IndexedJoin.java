@@ -1,6 +1,5 @@
 package io.cutline.joinindex.scan;
 
-import io.cutline.joinindex.slab.Homes;
 import io.cutline.core.data.Column;
 import io.cutline.core.expr.SortKey;
 import io.cutline.core.knob.Knob;
@@ -9,6 +8,7 @@ import io.cutline.core.memory.Reservation;
 import io.cutline.joinindex.build.Need;
 import io.cutline.joinindex.build.ProjectedRows;
 import io.cutline.joinindex.build.Projections;
+import io.cutline.joinindex.slab.Homes;
 import io.cutline.joinindex.slab.LearntNumbers;
 import io.cutline.joinindex.slab.Link;
 import io.cutline.joinindex.slab.RowName;
@@ -176,7 +176,8 @@ final class IndexedJoin implements JoinScanner {
         Sought.Care care = join.givesPlaces() || (once && from > 0)
                 ? Sought.Care.PLACES
                 : once ? Sought.Care.KEYS : Sought.Care.NONE;
-        Sought sought = new Sought(homes, care, join.column() != joins.getFirst().column(), charge);
+        Sought sought =
+                new Sought(homes, care, join.column() != joins.getFirst().column(), charge);
         sought.addNumbers(join, learnt.numbers(), once ? 0 : from, to);
         return Optional.of(once ? sought.firstsFrom(from) : sought);
     }

@@ -108,7 +108,8 @@ public final class Homes {
                         && chosen.test(slot)
                         && !own.vacated.has(slot)
                         && !homes.claim(id, address(slab, slot))
-                        && copies.size() < copiesAllowed && !copied.has(id)) {
+                        && copies.size() < copiesAllowed
+                        && !copied.has(id)) {
                     setCopy(id, address(slab, slot));
                 }
             }
@@ -321,7 +322,11 @@ public final class Homes {
             for (int number = step / 2 + 1; number < numbers.count(); number += step) {
                 int home = of(numbers.id(number));
                 sampled++;
-                apart += home == NONE || slabOf(home) >= ordered || Math.abs((long) home - of(numbers.id(number - 1))) > Long.SIZE ? 1 : 0;
+                apart += home == NONE
+                                || slabOf(home) >= ordered
+                                || Math.abs((long) home - of(numbers.id(number - 1))) > Long.SIZE
+                        ? 1
+                        : 0;
             }
         }
         return apart / (sampled + 1.0);
@@ -329,7 +334,8 @@ public final class Homes {
 
     /** Whether many slots are out of order. */
     public boolean isWorn() {
-        return IntStream.range(0, ordered).mapToLong(this::wear).sum() > FEW_KEYS.value() / SLOTS_PER_WORN + orderedSlots() / SLOTS_PER_WORN;
+        return IntStream.range(0, ordered).mapToLong(this::wear).sum()
+                > FEW_KEYS.value() / SLOTS_PER_WORN + orderedSlots() / SLOTS_PER_WORN;
     }
 
     /** Plans to sort a slab's slots by class. Empty if they are in order. */

@@ -3,8 +3,6 @@ package io.cutline.joinindex.slab;
 import io.cutline.shard.column.CodeReader;
 import io.cutline.shard.join.KeyIds;
 import java.util.Arrays;
-import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 
 /** A column that is the key of a further join, and homes for its values in the order of that origin's keys. They never move. */
 public final class Link {

@@ -84,7 +84,7 @@ public final class Loader implements AutoCloseable {
         }
         var slots = new BitFields.Writer(rows.length, Packing.bitsFor(allSlots), pile.memory());
         for (int slot : theirSlots) {
- slots.add(slot);
+            slots.add(slot);
         }
         List<Picked> picked = List.of(new Picked(source, rows, null, rows.length));
         Table table = new TableWriter(picked, TableWriter.upTo(rows.length), names, pile.memory(), checkpoint)

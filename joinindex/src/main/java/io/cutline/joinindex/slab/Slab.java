@@ -1,11 +1,11 @@
 package io.cutline.joinindex.slab;
 
-import org.apache.lucene.internal.hppc.IntIntHashMap;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.apache.lucene.internal.hppc.IntIntHashMap;
 import org.apache.lucene.internal.hppc.LongIntHashMap;
 
 /** A run, and what has been written since. One thread at a time changes it, and any may read a {@link SlabView}. */
@@ -101,9 +101,9 @@ final class Slab {
     void end(int slot, long name, long at, int round) {
         int added = tailRowsByName.getOrDefault(name, -1);
         while (added >= 0 && tail.keys()[added] != slot) {
- added = namesakes.getOrDefault(added, -1);
-}
- if (added >= 0) {
+            added = namesakes.getOrDefault(added, -1);
+        }
+        if (added >= 0) {
             tailEnds.mark(added, slot, name, at, round);
             return;
         }

@@ -4,7 +4,6 @@ import io.cutline.core.memory.ChildPool;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -13,7 +12,7 @@ public final class SlabImage implements AutoCloseable {
     final Slab slab;
     final Slots slots;
     private final LooseRows tail;
-    
+
     private final Object runIdentity;
     private boolean held = true;
 
@@ -23,7 +22,6 @@ public final class SlabImage implements AutoCloseable {
         this.slots = slots;
         tail = slab.view().tail;
         runIdentity = slab.run().identity;
-        
     }
 
     /** The same for as long as the slab has the same run, and holds none of its memory. */
@@ -49,7 +47,8 @@ public final class SlabImage implements AutoCloseable {
                 .filter(row -> saved.reaches(tail.name(row)))
                 .toArray();
         int[] theirs = Arrays.stream(rows).map(row -> tail.keys()[row]).toArray();
-        Run added = new RunWriter(List.of(new Picked(tail, rows, theirs, rows.length)), () -> {}).write(columns(), pool);
+        Run added =
+                new RunWriter(List.of(new Picked(tail, rows, theirs, rows.length)), () -> {}).write(columns(), pool);
         try {
             return new SavedSlab(runFile, new RunFile(blobs, columns()).write(added), blobs.write(out -> {
                 blobs.put(MemorySegment.ofArray(slots.vacated.toWords()), out);

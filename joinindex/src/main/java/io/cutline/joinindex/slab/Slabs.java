@@ -13,12 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReferenceArray;
-import java.util.concurrent.locks.LockSupport;
-import java.util.concurrent.locks.StampedLock;
 import java.util.function.Function;
-import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -197,7 +193,8 @@ public final class Slabs implements AutoCloseable {
 
     /** Finds some members, and holds the slabs that have their rows. Empty if the search finds nothing, or if they have been freed. */
     public Optional<Held> hold(Function<Homes, Optional<Sought>> search) {
-        return homes.consistently(() -> search.apply(homes).flatMap(this::tryHold), held -> held.ifPresent(Held::close));
+        return homes.consistently(
+                () -> search.apply(homes).flatMap(this::tryHold), held -> held.ifPresent(Held::close));
     }
 
     private Optional<Held> tryHold(Sought sought) {
@@ -286,7 +283,7 @@ public final class Slabs implements AutoCloseable {
     }
 
     private void rewrite(int number, Rewrite rewrite, Loader loader, Relayout relayout) {
-Slab old = slabs.get(number);
+        Slab old = slabs.get(number);
         SlabView view = old == null ? null : old.view();
         long heapBytes = borrowFor((loader == null ? 0 : loader.rows(number)) + rowsOf(number));
         Run run;
@@ -464,7 +461,12 @@ Slab old = slabs.get(number);
         int slot = homes.slotOf(from);
         Ends.Visitor again = (_, _, name, at, inRound) -> end(to, name, at, inRound);
         if (view.run.hasRows(slot)) {
-            copyRows(view.run.table(), IntStream.range(view.run.startOf(slot), view.run.startOf(slot + 1)), view.runEnds, to, again);
+            copyRows(
+                    view.run.table(),
+                    IntStream.range(view.run.startOf(slot), view.run.startOf(slot + 1)),
+                    view.runEnds,
+                    to,
+                    again);
         }
         IntStream.Builder added = IntStream.builder();
         view.chains.visit(slot, view.tail.size(), row -> {

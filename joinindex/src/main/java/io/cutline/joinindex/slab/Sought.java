@@ -168,15 +168,16 @@ public final class Sought {
                 home = other;
             }
             if (home != Homes.NONE) {
-                unchargedBytes += wanted(homes.slabOf(home)).add(homes.slotOf(home) >>> 6, some, codes[first], places[first]);
+                unchargedBytes +=
+                        wanted(homes.slabOf(home)).add(homes.slotOf(home) >>> 6, some, codes[first], places[first]);
             }
         }
         Effort.spend((long) Integer.BYTES * count);
         if (unchargedBytes > 0) {
- charge.accept(unchargedBytes);
- unchargedBytes = 0;
-}
-}
+            charge.accept(unchargedBytes);
+            unchargedBytes = 0;
+        }
+    }
 
     /** Gives the home that the key gets, if any. */
     private int withoutHome(int id, int place) {
@@ -190,7 +191,7 @@ public final class Sought {
         return Homes.NONE;
     }
 
-    private Sought finish() {
+    Sought finish() {
         lookUp();
         for (Wanted wanted : bySlab) {
             if (wanted != null) {

@@ -1,8 +1,8 @@
 package io.cutline.joinindex.slab;
 
-import java.util.function.IntPredicate;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 
 /**
  * Leads from a slot to its rows in a tail, the newest first. One thread adds while others read. A reader may meet rows that are later

@@ -1,12 +1,12 @@
 package io.cutline.joinindex.slab;
 
-import org.apache.lucene.internal.hppc.IntLongHashMap;
 import io.cutline.shard.join.NoRoomException;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.lucene.internal.hppc.IntIntHashMap;
+import org.apache.lucene.internal.hppc.IntLongHashMap;
 
 /**
  * What a scan wants of one slab, as <i>entries</i>: some slots of one block, for members that have one code and, if those matter,
@@ -299,7 +299,7 @@ public final class Wanted {
         for (int entry = 0; entry < count; entry++) {
             if ((blocks[entry] >>> 2) % shares == share) {
                 some.add(blocks[entry], slots[entry], codes[entry], firstPlaces[entry]);
-                
+
                 if (done != null) {
                     some.leaveOut(some.count - 1, done[entry]);
                 }

@@ -1,7 +1,5 @@
 package io.cutline.joinindex.slab;
 
-import java.util.HashMap;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.core.data.Type;
@@ -11,7 +9,9 @@ import io.cutline.shard.join.KeyIds;
 import io.cutline.shard.numbering.KeysByNumber;
 import io.cutline.shard.numbering.NumberSet;
 import io.cutline.shard.numbering.NumberingName;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -41,7 +41,8 @@ class NumberDirectoryTest {
         learn(first, WANTED + 1);
         directory.follow(List.of(first), 0, () -> {});
         AtomicBoolean happened = new AtomicBoolean();
-        return directory.locate(() -> {
+        return directory
+                .locate(() -> {
                     int[] found = ids.find(Vector.of(Type.BIGINT, List.of(WANTED)));
                     if (!happened.getAndSet(true)) {
                         afterLookUp.run();

@@ -136,9 +136,9 @@ record JoinCheck(ScanSpec spec, List<Drawn> joins, int from, int to) {
             assertThat(Values.key(keys.get(i))).isEqualTo(Values.key(keyAt(places[i])));
         }
         if (!driving().givesPlaces()) {
- return;
-}
- Map<Object, Integer> firsts = new HashMap<>();
+            return;
+        }
+        Map<Object, Integer> firsts = new HashMap<>();
         int[] repeats = IntStream.range(from, to)
                 .filter(place -> keyAt(place) != null && firsts.putIfAbsent(Values.key(keyAt(place)), place) != null)
                 .toArray();

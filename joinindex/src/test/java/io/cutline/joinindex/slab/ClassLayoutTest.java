@@ -1,0 +1,193 @@
+package io.cutline.joinindex.slab;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutline.core.knob.Tuning;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Rows that lie by the classes of their keys must give the pairs that plain loops do, whatever changes and whenever slabs are rewritten. */
+class ClassLayoutTest {
+    private static final int STEPS = 400;
+
+    @TempDir
+    Path root;
+
+    static LongStream seeds() {
+        return LongStream.range(0, System.getenv("CI") == null ? 16 : 64);
+    }
+
+    private static Tuning.Applied tuned(RandomGenerator random) {
+        return Tuning.apply(Tuning.of(
+                Map.of(
+                        "slabs.most_rows_of_moved_key", 2 << random.nextInt(7),
+                        "homes.keys_per_copy", 1 << random.nextInt(6)),
+                _ -> false));
+    }
+
+    private static ModelledSlabs anySlabs(RandomGenerator random) {
+        return new ModelledSlabs(
+                random, 4 << random.nextInt(8), 1 << random.nextInt(8), random.nextInt(1, 7), random.nextInt(1, 2000));
+    }
+
+    /** Writes, changes and joins also happen at each checkpoint of the upkeep, which may be given up there, and upkeep amid each join. */
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("seeds")
+    void joinsEqualPlainLoopsAtEveryStepOfTheUpkeep(long seed) throws IOException {
+        RandomGenerator random = new SplittableRandom(seed);
+        int answered = 0;
+        try (Tuning.Applied _ = tuned(random);
+                ModelledSlabs model = anySlabs(random)) {
+            for (int step = 0; step < STEPS; step++) {
+                int lot = random.nextInt(100);
+                if (lot == 0) {
+                    model.restart(Files.createTempDirectory(root, "saved"));
+                } else if (lot == 1) {
+                    model.replaceOrigin(random);
+                } else if (lot == 2) {
+                    model.origin.forgetLog();
+                } else if (lot < 50) {
+                    keepUp(model, random, () -> interrupt(model, random));
+                }
+                change(model, random);
+                answered += model.check(random, () -> keepUp(model, random, () -> change(model, random))) ? 1 : 0;
+            }
+        }
+        assertThat(answered).isGreaterThan(STEPS / 2);
+    }
+
+    private static void change(ModelledSlabs model, RandomGenerator random) {
+        IntStream.range(0, random.nextInt(4)).forEach(_ -> model.write(random));
+        IntStream.range(0, random.nextInt(random.nextInt(50) == 0 ? 100 : 3)).forEach(_ -> model.changeOrigin(random));
+    }
+
+    private static void interrupt(ModelledSlabs model, RandomGenerator random) {
+        change(model, random);
+        int lot = random.nextInt(40);
+        if (lot == 0) {
+            throw new CancellationException();
+        }
+        if (lot < 8) {
+            model.check(random, () -> {});
+        }
+    }
+
+    private static void keepUp(ModelledSlabs model, RandomGenerator random, Runnable checkpoint) {
+        try {
+            if (random.nextBoolean()) {
+                model.follow(checkpoint);
+            } else {
+                model.merge(random.nextInt(model.slabs.count()), random.nextInt(100), checkpoint);
+            }
+        } catch (CancellationException _) {
+            // Whatever it had done must be whole.
+        }
+    }
+
+    @Test
+    void joinsAreRightBesideAWriterAChangingOriginAndRewrites() throws Exception {
+        try (Tuning.Applied _ = Tuning.apply(Tuning.of(Map.of("slabs.most_rows_of_moved_key", 16), _ -> false));
+                ModelledSlabs model = new ModelledSlabs(new SplittableRandom(1), 400, 20, 4, 2000);
+                ExecutorService threads = Executors.newCachedThreadPool()) {
+            AtomicInteger answered = new AtomicInteger();
+            AtomicBoolean failed = new AtomicBoolean();
+            // Each join lets a few writes and changes through, so that neither can run away.
+            Semaphore writes = new Semaphore(0);
+            Semaphore changes = new Semaphore(0);
+            Consumer<RandomGenerator> join = random -> {
+                writes.release(4);
+                changes.release(4);
+                answered.addAndGet(model.check(random, () -> {}) ? 1 : 0);
+            };
+            List<Consumer<RandomGenerator>> roles = List.of(
+                    random -> ifPermitted(writes, () -> model.write(random)),
+                    random -> ifPermitted(changes, () -> model.changeOrigin(random)),
+                    random -> keepUp(model, random, () -> {}),
+                    join,
+                    join);
+            List<Callable<Object>> loops = IntStream.range(0, roles.size())
+                    .<Callable<Object>>mapToObj(role -> () -> {
+                        RandomGenerator random = new SplittableRandom(role);
+                        try {
+                            while (!failed.get() && answered.get() < Integer.getInteger("joins", 1500)) {
+                                roles.get(role).accept(random);
+                            }
+                        } catch (RuntimeException | Error e) {
+                            failed.set(true);
+                            throw e;
+                        }
+                        return role;
+                    })
+                    .toList();
+            for (Future<Object> loop : threads.invokeAll(loops)) {
+                loop.get();
+            }
+        }
+    }
+
+    private static void ifPermitted(Semaphore permits, Runnable work) {
+        if (permits.tryAcquire()) {
+            work.run();
+        } else {
+            Thread.yield();
+        }
+    }
+
+    @Test
+    void upkeepSettlesAfterABurstAndLeavesAboutOneEntryForEachBlockOfSlots() {
+        RandomGenerator random = new SplittableRandom(1);
+        try (Tuning.Applied _ = Tuning.apply(Tuning.of(Map.of("slabs.few_worn_slots", 1), _ -> false));
+                ModelledSlabs model = new ModelledSlabs(random, 20_000, 50, 8, 20_000)) {
+            Runnable burst = () -> IntStream.range(0, 20_000)
+                    .filter(id -> model.origin.classOf(id) != KeyClasses.NONE)
+                    .forEach(id -> model.origin.set(id, random.nextInt(50)));
+            for (int round = 0; round < 3; round++) {
+                burst.run();
+                model.follow(() -> {});
+                assertThat(model.check(random, () -> {})).isTrue();
+
+                assertThat(model.tidy()).isEqualTo(8);
+                assertThat(model.tidy()).isZero();
+                assertThat(model.check(random, () -> {})).isTrue();
+                assertThat(model.entriesOfAll()).isLessThan(2 * 20_000 / Long.SIZE);
+                assertThat(model.slabs.homes().isScatteredFor(model.order())).isFalse();
+            }
+        }
+    }
+
+    @Test
+    void classesByOtherColumnsAreServedAtOnceAndAskForANewLayout() {
+        RandomGenerator random = new SplittableRandom(1);
+        try (ModelledSlabs model = new ModelledSlabs(random, 20_000, 50, 8, 20_000)) {
+            model.origin = new PlainClasses(
+                    IntStream.range(0, 20_000)
+                            .mapToObj(id -> new int[] {id % 50})
+                            .toArray(int[][]::new),
+                    50);
+            model.follow(() -> {});
+
+            assertThat(model.check(random, () -> {})).isTrue();
+            assertThat(model.slabs.homes().isScatteredFor(model.order())).isTrue();
+        }
+    }
+}

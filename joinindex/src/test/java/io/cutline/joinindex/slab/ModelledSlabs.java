@@ -1,0 +1,304 @@
+package io.cutline.joinindex.slab;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutline.core.data.Type;
+import io.cutline.core.memory.ChildPool;
+import io.cutline.core.memory.MemoryPool;
+import io.cutline.core.memory.MemoryUse;
+import io.cutline.shard.column.CodeDictionary;
+import io.cutline.shard.column.ColumnCache;
+import io.cutline.shard.join.KeyIds;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/**
+ * Slabs by classes, beside a plain list of their rows. One thread may write rows, one change the origin, one do the upkeep, and any
+ * check joins.
+ */
+final class ModelledSlabs implements AutoCloseable {
+    private static final long NEVER = Long.MAX_VALUE;
+
+    /** Its sequence number is its position among the writes, of which a delete is a row without a key. */
+    private static final class Row {
+        final int key;
+        long endedAt = NEVER;
+
+        Row(int key) {
+            this.key = key;
+        }
+    }
+
+    private final MemoryPool memory =
+            MemoryPool.withLimits(Map.of(MemoryUse.COLUMNS, 1L << 28, MemoryUse.PROJECTIONS, 1L << 28));
+    private final ChildPool pool = memory.child(MemoryUse.PROJECTIONS);
+    private final ColumnCache cache = new ColumnCache(memory);
+    private final List<Row> rows = new ArrayList<>();
+    private final int keys;
+    private final int classCount;
+
+    volatile PlainClasses origin;
+    Slabs slabs;
+    private volatile long followed;
+    private volatile long floor;
+
+    /** The end of the last round. */
+    private volatile List<Sight> rounds = List.of();
+
+    ModelledSlabs(RandomGenerator random, int keys, int classCount, int orderedSlabs, int loadedRows) {
+        this.keys = keys;
+        this.classCount = classCount;
+        origin = new PlainClasses(
+                IntStream.range(0, keys).mapToObj(_ -> anyMembers(random)).toArray(int[][]::new), classCount);
+        // The origin changes while its keys are being laid out.
+        Homes homes = Homes.inOrder(order(), orderedSlabs, 2, true, () -> changeOrigin(random));
+        slabs = new Slabs(homes, pool, cache);
+        LooseRows loaded = new LooseRows(List.of());
+        for (int row = 0; row < loadedRows; row++) {
+            rows.add(new Row(anyKey(random)));
+            loaded.add(rows.getLast().key, RowName.of(0, row));
+        }
+        followed = loadedRows - 1;
+        floor = followed;
+        try (Loader loader = slabs.loader()) {
+            loader.add(loaded, () -> {});
+            IntStream.range(0, slabs.count()).forEach(slab -> slabs.load(slab, rewrite(() -> {}), loader));
+        }
+    }
+
+    KeyOrder order() {
+        return new KeyOrder(List.of(), Optional.of(origin));
+    }
+
+    private Rewrite rewrite(Runnable checkpoint) {
+        return new Rewrite(List.of(), new Sight(new long[] {floor}, 0), true, Aids.NONE, checkpoint);
+    }
+
+    /** A few are far busier than the rest. */
+    private int anyKey(RandomGenerator random) {
+        return random.nextInt(1 + random.nextInt(1 + random.nextInt(keys)));
+    }
+
+    private int[] anyMembers(RandomGenerator random) {
+        int lot = random.nextInt(20);
+        return random.ints(lot < 3 ? 0 : lot < 16 ? 1 : lot < 19 ? 2 : random.nextInt(3, 7), 0, classCount)
+                .toArray();
+    }
+
+    void changeOrigin(RandomGenerator random) {
+        int id = random.nextBoolean() ? anyKey(random) : random.nextInt(keys);
+        int[] members = origin.classesOf(id).clone();
+        if (members.length > 0 && random.nextInt(3) > 0) {
+            members[random.nextInt(members.length)] = random.nextInt(classCount);
+        } else {
+            members = anyMembers(random);
+        }
+        origin.set(id, members);
+    }
+
+    /** Gives the origin classes by other columns, or the same ones as a new follower would. */
+    void replaceOrigin(RandomGenerator random) {
+        int[][] members = origin.asOf(origin.position());
+        if (random.nextBoolean()) {
+            Arrays.setAll(members, _ -> anyMembers(random));
+        }
+        origin = new PlainClasses(members, classCount);
+    }
+
+    /** Adds a row, ends one, or does both. */
+    void write(RandomGenerator random) {
+        long seqNo = followed + 1;
+        int old = random.nextBoolean() ? random.nextInt((int) seqNo) : (int) Math.max(0, followed - random.nextInt(50));
+        Row added = new Row(random.nextInt(3) == 0 ? KeyIds.NONE : anyKey(random));
+        Row ended;
+        synchronized (rows) {
+            rows.add(added);
+            ended = rows.get(old).key != KeyIds.NONE && rows.get(old).endedAt == NEVER ? rows.get(old) : null;
+            if (ended != null) {
+                ended.endedAt = seqNo;
+            }
+        }
+        if (added.key != KeyIds.NONE) {
+            LooseRows one = new LooseRows(List.of());
+            one.add(added.key, RowName.of(0, seqNo));
+            slabs.add(one);
+        }
+        if (ended != null) {
+            slabs.end(ended.key, RowName.of(0, old), seqNo);
+        }
+        followed = seqNo;
+        if (random.nextInt(30) == 0) {
+            rounds = List.of(new Sight(new long[] {seqNo}, slabs.endRound()));
+        }
+    }
+
+    void follow(Runnable checkpoint) {
+        slabs.homes().follow(order(), checkpoint);
+    }
+
+    /** @param keptWrites how many of the last writes readers may still be below */
+    void merge(int slab, int keptWrites, Runnable checkpoint) {
+        floor = Math.max(floor, followed - keptWrites);
+        slabs.merge(slab, rewrite(checkpoint));
+    }
+
+    /** Merges the slabs that are due, and counts them. */
+    int tidy() {
+        follow(() -> {});
+        floor = followed;
+        int[] due = IntStream.range(0, slabs.count())
+                .filter(slab -> slabs.isDue(slab, rewrite(() -> {})))
+                .toArray();
+        Arrays.stream(due).forEach(slab -> merge(slab, 0, () -> {}));
+        return due.length;
+    }
+
+    /** Saves the slabs and reads them back, as a node does that then learns the classes again. Nothing else may run. */
+    void restart(Path folder) throws IOException {
+        floor = followed;
+        rounds = List.of();
+        Sight now = new Sight(new long[] {followed}, 0);
+        List<SlabImage> read = new ArrayList<>();
+        try (Blobs blobs = new Blobs(folder, () -> {})) {
+            for (SlabImage image : slabs.images()) {
+                try (image) {
+                    SavedSlab files = image.writeRest(image.writeRun(blobs), now, blobs, pool);
+                    read.add(SlabImage.read(files, List.of(), blobs, pool));
+                }
+            }
+        }
+        slabs.close();
+        var ids = new KeyIds(Type.BIGINT, null, new CodeDictionary(List.of(), _ -> true));
+        slabs = Slabs.of(read, slabs.homes().orderedSlabs(), ids, pool, cache);
+        IntStream.range(0, slabs.count()).forEach(slab -> slabs.endAllBut(slab, this::endedAmong, now));
+    }
+
+    private long endedAmong(long[] names, int count) {
+        long ended = 0;
+        for (int i = 0; i < count; i++) {
+            ended |= rows.get((int) RowName.seqNo(names[i])).endedAt == NEVER ? 0 : 1L << i;
+        }
+        return ended;
+    }
+
+    /**
+     * Joins some classes at some cut of each side, and compares the pairs with those of plain loops. False if it is declined.
+     *
+     * @param meanwhile is run once the slabs are held, and before they are read
+     */
+    boolean check(RandomGenerator random, Runnable meanwhile) {
+        PlainClasses classes = origin;
+        long cut = Math.max(0, classes.position() - random.nextInt(1 + random.nextInt(100)));
+        long seqNo = Math.max(floor, followed - random.nextInt(60));
+        Sight sight = Sight.after(new long[] {seqNo}, rounds);
+        int[] tagOfClass = random.ints(classCount, PlainClasses.NO_TAG, random.nextInt(1, 4))
+                .toArray();
+        int[][] members = classes.asOf(cut);
+        int way = random.nextInt(4);
+        Optional<Slabs.Held> held = slabs.hold(homes -> way == 0
+                ? Optional.of(byKeys(homes, members, tagOfClass))
+                : Optional.of(new Sought(homes, way == 1 ? Sought.Care.KEYS : Sought.Care.NONE, false, _ -> {}))
+                        .filter(sought -> sought.addClasses(classes.choose(tagOfClass, cut))));
+        try (Slabs.Held found = held.orElse(null)) {
+            if (found == null || floor > seqNo) {
+                return false;
+            }
+            meanwhile.run();
+            assertThat(pairs(found, sight)).isEqualTo(plainPairs(members, tagOfClass, seqNo));
+            if (way == 1) {
+                assertThat(pairs(found, found.sought().firstsFrom(0), sight).stream()
+                                .map(List::getFirst))
+                        .as("each row once")
+                        .containsExactlyElementsOf(plainPairs(members, tagOfClass, seqNo).stream()
+                                .map(List::getFirst)
+                                .distinct()
+                                .toList());
+            }
+            return true;
+        }
+    }
+
+    private static Sought byKeys(Homes homes, int[][] members, int[] tagOfClass) {
+        Sought sought = new Sought(homes, Sought.Care.NONE, false, _ -> {});
+        for (int id = 0; id < members.length; id++) {
+            for (int tag : PlainClasses.tagsOf(members[id], tagOfClass)) {
+                sought.addMember(id, tag, 0);
+            }
+        }
+        return sought.finish();
+    }
+
+    private static List<List<Integer>> pairs(Slabs.Held held, Sight sight) {
+        return pairs(held, held.sought(), sight);
+    }
+
+    /** Each is a row's sequence number, its key and a tag. Sorted. */
+    private static List<List<Integer>> pairs(Slabs.Held held, Sought sought, Sight sight) {
+        List<List<Integer>> pairs = new ArrayList<>();
+        Probe probe = new Probe(sight, 512);
+        for (int slab = 0; slab < held.views().length; slab++) {
+            SlabView view = held.views()[slab];
+            Wanted wanted = sought.of(slab);
+            if (wanted != null) {
+                probe.tail(view, wanted, into(pairs, view.tailRows(), wanted));
+                probe.run(view, wanted, List.of(), Probe.Detail.MEMBERS, into(pairs, view.runRows(), wanted));
+            }
+        }
+        pairs.sort((one, other) -> one.getFirst().equals(other.getFirst())
+                ? one.getLast() - other.getLast()
+                : one.getFirst() - other.getFirst());
+        return pairs;
+    }
+
+    private static Probe.Matches into(List<List<Integer>> pairs, Rows source, Wanted wanted) {
+        return (found, handles, count) -> {
+            int[] ids = new int[count];
+            int[] tags = new int[count];
+            wanted.readIds(handles, count, ids);
+            wanted.readTags(handles, count, false, tags);
+            for (int i = 0; i < count; i++) {
+                pairs.add(List.of((int) RowName.seqNo(source.name(found[i])), ids[i], tags[i]));
+            }
+            return true;
+        };
+    }
+
+    private List<List<Integer>> plainPairs(int[][] members, int[] tagOfClass, long seqNo) {
+        List<List<Integer>> pairs = new ArrayList<>();
+        int[][] tags = Arrays.stream(members)
+                .map(classes -> PlainClasses.tagsOf(classes, tagOfClass))
+                .toArray(int[][]::new);
+        synchronized (rows) {
+            for (int at = 0; at <= seqNo; at++) {
+                Row row = rows.get(at);
+                for (int tag : row.key == KeyIds.NONE || row.endedAt <= seqNo ? new int[0] : tags[row.key]) {
+                    pairs.add(List.of(at, row.key, tag));
+                }
+            }
+        }
+        return pairs;
+    }
+
+    /** How many entries a join with every member has. */
+    int entriesOfAll() {
+        Sought sought = new Sought(slabs.homes(), Sought.Care.NONE, false, _ -> {});
+        assertThat(sought.addClasses(origin.choose(new int[classCount], origin.position())))
+                .isTrue();
+        return IntStream.range(0, slabs.count())
+                .map(slab -> sought.of(slab) == null ? 0 : sought.of(slab).count)
+                .sum();
+    }
+
+    @Override
+    public void close() {
+        slabs.close();
+        assertThat(pool.usedBytes()).as("native memory left after closing").isZero();
+    }
+}
