@@ -17,6 +17,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -149,7 +150,7 @@ class ClassLayoutTest {
         if (permits.tryAcquire()) {
             work.run();
         } else {
-            Thread.yield();
+            LockSupport.parkNanos(50_000);
         }
     }
 
