@@ -65,7 +65,7 @@ final class ModelledSlabs implements AutoCloseable {
             rows.add(new Row(anyKey(random)));
             loaded.add(rows.getLast().key, RowName.of(0, row));
         }
-        followed = loadedRows - 1;
+        followed = loadedRows - 1L;
         floor = followed;
         try (Loader loader = slabs.loader()) {
             loader.add(loaded, () -> {});
