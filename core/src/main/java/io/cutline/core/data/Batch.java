@@ -47,18 +47,11 @@ public record Batch(int rows, List<Vector> columns) {
         if (to - from == rows) {
             return this;
         }
-        int[] picked = new int[to - from];
-        for (int i = 0; i < picked.length; i++) {
-            picked[i] = from + i;
-        }
         List<Vector> sliced = new ArrayList<>(columns.size());
         for (Vector column : columns) {
-            sliced.add(
-                    column instanceof LongVector longs && longs.nulls() == null
-                            ? new LongVector(longs.type(), Arrays.copyOfRange(longs.values(), from, to), null)
-                            : column.gather(picked, picked.length));
+            sliced.add(column.slice(from, to));
         }
-        return new Batch(picked.length, sliced);
+        return new Batch(to - from, sliced);
     }
 
     /**
@@ -70,9 +63,12 @@ public record Batch(int rows, List<Vector> columns) {
         if (rows <= 1 || bytes <= mostBytes) {
             return List.of(this);
         }
+        if (columns.stream().allMatch(column -> !(column instanceof ObjectVector objects) || objects.isNarrow())) {
+            return splitEvenly(Math.clamp(mostBytes * rows / bytes, 1, rows));
+        }
         long[] widths = new long[rows];
         for (Vector column : columns) {
-            if (column instanceof ObjectVector objects && ObjectVector.codesOf(column) == null) {
+            if (column instanceof ObjectVector objects && !objects.isNarrow()) {
                 Object[] values = objects.values();
                 for (int row = 0; row < rows; row++) {
                     widths[row] += ObjectVector.widthOf(values[row]);
@@ -91,13 +87,35 @@ public record Batch(int rows, List<Vector> columns) {
         return pieces;
     }
 
+    private List<Batch> splitEvenly(int mostRows) {
+        int step = Math.ceilDiv(rows, Math.ceilDiv(rows, mostRows));
+        List<Batch> pieces = new ArrayList<>();
+        for (int from = 0; from < rows; from += step) {
+            pieces.add(slice(from, Math.min(rows, from + step)));
+        }
+        return pieces;
+    }
+
     /** One row, boxed. For tests and small results. */
     public List<Object> row(int row) {
         return columns.stream().map(column -> column.get(row)).toList();
     }
 
     public long sizeInBytes() {
-        return columns.stream().mapToLong(Vector::sizeInBytes).sum();
+        long bytes = 0;
+        for (Vector column : columns) {
+            bytes += column.sizeInBytes();
+        }
+        return bytes;
+    }
+
+    /** See {@link Vector#heldBytes}. */
+    public long heldBytes() {
+        long bytes = 0;
+        for (Vector column : columns) {
+            bytes += column.heldBytes();
+        }
+        return bytes;
     }
 
     public static Batch concat(List<Type> types, List<Batch> batches) {
@@ -115,19 +133,34 @@ public record Batch(int rows, List<Vector> columns) {
     }
 
     private static Vector concat(Type type, List<Vector> parts, int rows) {
-        if (type == Type.TEXT && rows > 0) {
-            List<CodedText> coded = parts.stream()
-                    .filter(part -> part.size() > 0)
-                    .map(ObjectVector::codesOf)
-                    .toList();
-            Optional<CodedText> whole = coded.contains(null) ? Optional.empty() : CodedText.concat(coded, rows);
-            if (whole.isPresent()) {
-                return new ObjectVector(whole.get());
-            }
+        Optional<Vector> text = type == Type.TEXT && rows > 0
+                ? concatText(parts.stream().filter(part -> part.size() > 0).toList(), rows)
+                : Optional.empty();
+        if (text.isPresent()) {
+            return text.get();
         }
+
         VectorBuilder builder = new VectorBuilder(type, rows);
         parts.forEach(builder::addAll);
         return builder.build();
+    }
+
+    /** Empty if most of it is strings already, or some is wide. */
+    private static Optional<Vector> concatText(List<Vector> parts, int rows) {
+        List<CodedText> coded = parts.stream().map(ObjectVector::codesOf).toList();
+        Optional<CodedText> whole = coded.contains(null) ? Optional.empty() : CodedText.concat(coded, rows);
+        if (whole.isPresent()) {
+            return whole.map(ObjectVector::new);
+        }
+        long strings = parts.stream()
+                .filter(part -> ObjectVector.codesOf(part) == null && ObjectVector.utf8Of(part) == null)
+                .mapToLong(Vector::size)
+                .sum();
+        if (2 * strings >= rows || rows > Utf8Text.MOST_ROWS) {
+            return Optional.empty();
+        }
+        List<Utf8Text> texts = parts.stream().map(ObjectVector::encoded).toList();
+        return texts.contains(null) ? Optional.empty() : Optional.of(new ObjectVector(Utf8Text.concat(texts, rows)));
     }
 
     /** The same rows, with another vector in the place of one. */

@@ -2,6 +2,7 @@ package io.cutline.core.data;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * A column of text as codes in a dictionary of this node, so that equal codes are equal texts. No string is made until one is read.
@@ -30,6 +31,21 @@ public record CodedText(TextDictionary dictionary, int[] codes) {
             values[row] = row > 0 && codes[row] == codes[row - 1] ? values[row - 1] : get(row);
         }
         return values;
+    }
+
+    /** Null if some value is too long for that. */
+    Utf8Text toUtf8() {
+        int values = dictionary.size();
+        if (values < codes.length / 2 && codes.length <= Utf8Text.MOST_ROWS) {
+            Utf8Text all = new CodedText(dictionary, IntStream.range(0, values).toArray()).toUtf8();
+            if (all != null) {
+                return all.gather(codes, codes.length);
+            }
+        }
+        Utf8Text.Builder text = new Utf8Text.Builder(codes.length);
+        return codes.length <= Utf8Text.MOST_ROWS && dictionary.addUtf8(codes, codes.length, text)
+                ? text.finish()
+                : null;
     }
 
     CodedText gather(int[] rows, int count) {

@@ -1,5 +1,7 @@
 package io.cutline.core.data;
 
+import java.util.Arrays;
+
 /** Doubles. {@code nulls} may be null when no row is; a NULL row's value is 0. */
 public record DoubleVector(double[] values, boolean[] nulls) implements Vector {
     @Override
@@ -29,6 +31,11 @@ public record DoubleVector(double[] values, boolean[] nulls) implements Vector {
             picked[i] = rows[i] < 0 ? 0 : values[rows[i]];
         }
         return new DoubleVector(picked, Nulls.gather(nulls, rows, count));
+    }
+
+    @Override
+    public DoubleVector slice(int from, int to) {
+        return new DoubleVector(Arrays.copyOfRange(values, from, to), Nulls.slice(nulls, from, to));
     }
 
     @Override

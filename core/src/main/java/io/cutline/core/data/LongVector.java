@@ -1,5 +1,7 @@
 package io.cutline.core.data;
 
+import java.util.Arrays;
+
 /** Booleans, integers, dates and timestamps. {@code nulls} may be null when no row is; a NULL row's value is 0. */
 public record LongVector(Type type, long[] values, boolean[] nulls) implements Vector {
     @Override
@@ -27,6 +29,11 @@ public record LongVector(Type type, long[] values, boolean[] nulls) implements V
             picked[i] = rows[i] < 0 ? 0 : values[rows[i]];
         }
         return new LongVector(type, picked, Nulls.gather(nulls, rows, count));
+    }
+
+    @Override
+    public LongVector slice(int from, int to) {
+        return new LongVector(type, Arrays.copyOfRange(values, from, to), Nulls.slice(nulls, from, to));
     }
 
     @Override

@@ -1,5 +1,7 @@
 package io.cutline.core.data;
 
+import java.util.Arrays;
+
 /** The null flags that the primitive vectors share. */
 final class Nulls {
     private Nulls() {}
@@ -23,5 +25,15 @@ final class Nulls {
             }
         }
         return picked;
+    }
+
+    /** As {@link #gather}, for a range of rows. */
+    static boolean[] slice(boolean[] nulls, int from, int to) {
+        for (int row = from; nulls != null && row < to; row++) {
+            if (nulls[row]) {
+                return Arrays.copyOfRange(nulls, from, to);
+            }
+        }
+        return null;
     }
 }

@@ -12,6 +12,16 @@ public interface TextDictionary {
 
     String value(int code);
 
+    /** Adds the value of each of the first codes, and NULL for {@link #NONE}. It stops, and gives false, at one that is too long. */
+    default boolean addUtf8(int[] codes, int count, Utf8Text.Builder into) {
+        for (int i = 0; i < count; i++) {
+            if (!into.add(codes[i] == NONE ? null : value(codes[i]))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     /** As {@link String#hashCode} gives it. */
     int hash(int code);
 

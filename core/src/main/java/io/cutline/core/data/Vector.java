@@ -31,6 +31,11 @@ public sealed interface Vector permits LongVector, DoubleVector, ObjectVector {
     /** An estimate that errs high, for memory budgets. */
     long sizeInBytes();
 
+    /** Likewise, for a holder that makes no strings of it, as the writer of a client's bytes does not. */
+    default long heldBytes() {
+        return sizeInBytes();
+    }
+
     static Vector of(Type type, List<?> values) {
         VectorBuilder builder = new VectorBuilder(type, values.size());
         values.forEach(builder::add);

@@ -66,6 +66,20 @@ public final class WireIn {
         return Arrays.copyOfRange(bytes, position - length, position);
     }
 
+    /** Takes a value that lies in a larger array. */
+    public interface BytesReader {
+        boolean read(byte[] bytes, int from, int length);
+    }
+
+    /** As {@link #readBytes()}, without a copy. If the reader gives false, so does this, and the value stays unread. */
+    public boolean readBytes(BytesReader reader) {
+        int before = position;
+        int length = readLength();
+        boolean taken = reader.read(bytes, position, length);
+        position = taken ? position + length : before;
+        return taken;
+    }
+
     void readRaw(byte[] into, int length) {
         System.arraycopy(bytes, position, into, 0, length);
         position += length;

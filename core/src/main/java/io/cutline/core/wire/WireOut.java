@@ -59,8 +59,14 @@ public final class WireOut {
     }
 
     public void writeBytes(byte[] value) {
-        writeCount(value.length);
-        writeRaw(value, value.length);
+        writeBytes(value, 0, value.length);
+    }
+
+    public void writeBytes(byte[] value, int from, int length) {
+        writeCount(length);
+        makeRoom(length);
+        System.arraycopy(value, from, bytes, size, length);
+        size += length;
     }
 
     void writeRaw(byte[] value, int length) {

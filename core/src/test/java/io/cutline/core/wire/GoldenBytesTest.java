@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutline.core.data.Interval;
+import io.cutline.core.data.ObjectVector;
 import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
 import io.cutline.core.expr.Expr;
@@ -108,7 +109,19 @@ class GoldenBytesTest {
         assertBytes(Vector.class, Vector.of(Type.DOUBLE, List.of(1.5)), "05 01 00 3ff8000000000000");
         assertBytes(Vector.class, Vector.of(Type.NUMERIC, List.of(new BigDecimal("1.50"))), "04 01 00 04 020096");
         assertBytes(Vector.class, Vector.of(Type.INTERVAL, List.of(new Interval(1, 2, 3))), "0a 01 00 06 020406");
-        assertBytes(Vector.class, Vector.of(Type.TEXT, Arrays.asList("a", null, "a")), "06 03 00 010161 00 03");
+    }
+
+    /** It is read as UTF-8, and has the same bytes whether it is held so or as strings. */
+    @Test
+    void severalTexts() {
+        List<String> values = Arrays.asList("a", null, "a");
+        String hex = "06 03 00 010161 00 03";
+        Vector read = read(Vector.class, hex);
+        for (Vector held : List.of(read, Vector.of(Type.TEXT, values))) {
+            assertThat(HEX.formatHex(Codec.of(Vector.class).encode(held))).isEqualTo(hex.replace(" ", ""));
+        }
+        assertThat(read.type()).isEqualTo(Type.TEXT);
+        assertThat(((ObjectVector) read).values()).containsExactlyElementsOf(values);
     }
 
     record Older(long id) {}

@@ -99,16 +99,16 @@ final class OutputBuffer {
     }
 
     private static List<Charged> piecesOf(Batch rows) {
-        long bytes = rows.sizeInBytes();
+        long bytes = rows.heldBytes();
         return bytes <= 2 * PIECE_BYTES
                 ? List.of(new Charged(rows, bytes))
-                : rows.split(PIECE_BYTES).stream()
+                : rows.split(PIECE_BYTES * rows.sizeInBytes() / bytes).stream()
                         .map(piece -> new Charged(piece, chargeFor(piece)))
                         .toList();
     }
 
     private static long chargeFor(Batch rows) {
-        long bytes = rows.sizeInBytes();
+        long bytes = rows.heldBytes();
         return bytes > MOST_BYTES ? bytes * COPIES_OF_A_ROW : bytes;
     }
 

@@ -216,7 +216,7 @@ public final class JoinTable extends InMemoryTable {
 
     static boolean hasWideValue(Vector column) {
         return column instanceof ObjectVector objects
-                && ObjectVector.codesOf(column) == null
+                && !objects.isNarrow()
                 && Arrays.stream(objects.values()).anyMatch(value -> ObjectVector.widthOf(value) > WIDE_BYTES);
     }
 

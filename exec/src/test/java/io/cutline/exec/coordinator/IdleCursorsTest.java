@@ -169,7 +169,7 @@ class IdleCursorsTest {
         execution.unread(inHand);
         assertThat(execution.next()).containsSame(inHand);
         execution.cancel(ErrorCode.CANCELLED.error("it lay idle"));
-        await().until(() -> execution.heldBytes() == inHand.sizeInBytes());
+        await().until(() -> execution.heldBytes() == inHand.heldBytes());
         execution.unread(inHand);
         assertThat(execution.heldBytes()).isZero();
     }

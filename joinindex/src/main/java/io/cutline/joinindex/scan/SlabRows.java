@@ -1,5 +1,6 @@
 package io.cutline.joinindex.scan;
 
+import io.cutline.core.data.Utf8Text;
 import io.cutline.joinindex.slab.Rows;
 import io.cutline.joinindex.slab.SlabView;
 import io.cutline.joinindex.slab.Stored;
@@ -32,5 +33,10 @@ final class SlabRows implements RowValues {
     @Override
     public int readText(SharedField field, int[] picked, int count, Object[] into, int offset, IntPredicate admits) {
         return rows.texts(columns.get(field)).read(picked, count, into, offset, admits);
+    }
+
+    @Override
+    public void readUtf8(SharedField field, int[] picked, int count, Utf8Text.Builder into) {
+        rows.texts(columns.get(field)).read(picked, count, into);
     }
 }

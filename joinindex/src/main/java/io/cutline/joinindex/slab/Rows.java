@@ -1,5 +1,6 @@
 package io.cutline.joinindex.slab;
 
+import io.cutline.core.data.Utf8Text;
 import io.cutline.shard.column.CodeReader;
 import java.nio.charset.StandardCharsets;
 import java.util.function.IntPredicate;
@@ -35,15 +36,7 @@ public interface Rows {
 
         /** As {@link io.cutline.shard.column.RowValues#readText}. */
         default int read(int[] rows, int count, Object[] into, int offset, IntPredicate admits) {
-            // In loops of their own, so that the cache misses overlap.
-            int[] lengths = new int[count];
-            for (int i = 0; i < count; i++) {
-                lengths[i] = length(rows[i]);
-            }
-            long[] fetched = new long[count];
-            for (int i = 0; i < count; i++) {
-                fetched[i] = fetch(rows[i]);
-            }
+            int[] lengths = fetchAll(rows, count);
             byte[] utf8 = {};
             for (int i = 0; i < count; i++) {
                 if (!admits.test(Math.max(0, lengths[i]))) {
@@ -57,6 +50,32 @@ public interface Rows {
                 }
             }
             return count;
+        }
+
+        /** As {@link io.cutline.shard.column.RowValues#readUtf8}. */
+        default void read(int[] rows, int count, Utf8Text.Builder into) {
+            int[] lengths = fetchAll(rows, count);
+            for (int i = 0; i < count && lengths[i] <= Utf8Text.LONGEST; i++) {
+                if (lengths[i] == NULL) {
+                    into.addNull();
+                } else {
+                    int at = into.claim(lengths[i]);
+                    copy(rows[i], into.bytes(), at);
+                }
+            }
+        }
+
+        /** Gives the rows' lengths. Each step is a loop of its own, so that the cache misses overlap. */
+        private int[] fetchAll(int[] rows, int count) {
+            int[] lengths = new int[count];
+            for (int i = 0; i < count; i++) {
+                lengths[i] = length(rows[i]);
+            }
+            long[] fetched = new long[count];
+            for (int i = 0; i < count; i++) {
+                fetched[i] = fetch(rows[i]);
+            }
+            return lengths;
         }
     }
 }

@@ -159,6 +159,38 @@ class NumberingTest {
     }
 
     @Test
+    void fetchedColumnsAreLaidOutAndStayRightAtEveryCut() throws IOException {
+        apply(200, i -> document("d" + i, "k" + i, i));
+        renumber(0);
+        long before = copy.shard.maxSeqNo();
+        try (ShardReader old = Scans.open(copy.shard, before)) {
+            apply(document("d1", "k1", -1), delete("d2"));
+            List<List<Object>> first = fetchAll(old);
+            assertThat(first).hasSize(200).contains(List.of("d1", 1L), List.of("d2", 2L));
+            copy.pass(1);
+            long oneColumn = copy.numberings().bytes();
+            copy.pass(1);
+            assertThat(copy.numberings().bytes()).as("with the second laid out").isGreaterThan(oneColumn + 200);
+            apply(document("d3", "k3", -3));
+
+            assertThat(fetchAll(old)).isEqualTo(first);
+            try (ShardReader newest = Scans.open(copy.shard, copy.shard.maxSeqNo())) {
+                assertThat(fetchAll(newest).subList(0, 4))
+                        .containsExactly(List.of("d0", 0L), List.of("d1", -1L), List.of("d3", -3L), List.of("d4", 4L));
+            }
+        }
+    }
+
+    private List<List<Object>> fetchAll(ShardReader reader) {
+        var spec = new ScanSpec(List.of(Column.ID, BY_N), Expr.TRUE, List.of(), List.of(0, 1));
+        return Scans.boxed(copy.numberings()
+                .scanner(OneShard.INDEX, KEY, spec)
+                .fetch(reader, extent().name(), IntStream.range(0, 200).toArray(), MemoryAccount.small())
+                .orElseThrow()
+                .rows());
+    }
+
+    @Test
     void aLargeShardThatOpensIsWarmingUntilItsNumbersAreBack() throws IOException {
         Limits roomy = OneShard.ROOMY;
         copy.close();

@@ -7,30 +7,72 @@ import io.cutline.core.data.ObjectVector;
 import io.cutline.core.data.SqlArray;
 import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
+import io.cutline.server.encode.Cells;
 import java.math.BigDecimal;
 import java.util.stream.IntStream;
+import org.apache.lucene.util.BitUtil;
 
 /** Writes results in the binary format. */
 final class BinaryValues {
     private BinaryValues() {}
 
+    static Cells cellsOf(Vector column) {
+        return switch (column) {
+            case LongVector longs -> Cells.of(longs, formatOf(longs.type()));
+            case DoubleVector doubles -> Cells.of(doubles, formatOf(Type.BIGINT));
+            case ObjectVector text
+            when text.type() == Type.TEXT -> Cells.ofText(text).without(Bytes.ZERO);
+            case ObjectVector objects -> {
+                Bytes one = new Bytes();
+                yield Cells.ofBytes(objects, value -> {
+                    one.truncate(0);
+                    writeObject(one, value);
+                    return one.toArray();
+                });
+            }
+        };
+    }
+
+    /** The row is not NULL. */
     static void write(Bytes out, Vector column, int row) {
         switch (column) {
             case LongVector longs -> writeLong(out, longs.type(), longs.values()[row]);
             case DoubleVector doubles -> out.int64(Double.doubleToLongBits(doubles.values()[row]));
-            case ObjectVector objects -> writeObject(out, objects.values()[row]);
+            case ObjectVector objects -> writeObject(out, objects.get(row));
         }
     }
 
     private static void writeLong(Bytes out, Type type, long value) {
-        switch (type) {
-            case BOOLEAN -> out.int8((int) value);
-            case SMALLINT -> out.int16((int) value);
-            case INTEGER, OID -> out.int32((int) value);
-            case DATE -> out.int32((int) (value - PgType.EPOCH_DAYS));
-            case TIMESTAMP, TIMESTAMPTZ -> out.int64(value - PgType.EPOCH_MICROS);
-            default -> out.int64(value);
-        }
+        int end = out.size() + widthOf(type);
+        out.int64(leading(value - epochOf(type), widthOf(type)));
+        out.truncate(end);
+    }
+
+    private static Cells.Format formatOf(Type type) {
+        int width = widthOf(type);
+        long epoch = epochOf(type);
+        return (value, out, at) -> {
+            BitUtil.VH_BE_LONG.set(out, at, leading(value - epoch, width));
+            return at + width;
+        };
+    }
+
+    /** Moves a number of so many bytes to the first of eight. */
+    private static long leading(long value, int width) {
+        return value << (Byte.SIZE * (Long.BYTES - width));
+    }
+
+    private static int widthOf(Type type) {
+        return switch (type) {
+            case BOOLEAN -> 1;
+            case SMALLINT -> Short.BYTES;
+            case INTEGER, OID, DATE -> Integer.BYTES;
+            default -> Long.BYTES;
+        };
+    }
+
+    private static long epochOf(Type type) {
+        return type == Type.DATE ? PgType.EPOCH_DAYS : type.isTimestamp() ? PgType.EPOCH_MICROS : 0;
     }
 
     private static void writeObject(Bytes out, Object value) {

@@ -1,6 +1,8 @@
 package io.cutline.server.pg;
 
 import io.cutline.core.ErrorCode;
+import io.cutline.server.encode.ByteSet;
+import io.cutline.server.encode.PlainRows;
 import io.netty.buffer.ByteBuf;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -8,11 +10,14 @@ import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
-/** A growing array of big-endian values and ASCII digits. A row is many tiny writes, which a ByteBuf would each check. */
+/** A growing array of big-endian values. A row is many tiny writes, which a ByteBuf would each check. */
 final class Bytes {
     private static final VarHandle SHORTS = MethodHandles.byteArrayViewVarHandle(short[].class, ByteOrder.BIG_ENDIAN);
     private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+    /** What {@link #text} refuses. */
+    static final ByteSet ZERO = new ByteSet(1, '\0', '\0', '\0');
+
     private static final int FIRST_CAPACITY = 2048;
     private static final int MAX_KEPT_CAPACITY = 128 << 10;
 
@@ -68,14 +73,14 @@ final class Bytes {
         int8(0);
     }
 
-    /** The last {@code width} decimal digits of a number that is not negative. */
-    void digits(long value, int width) {
-        int at = claim(width);
-        long rest = value;
-        for (int i = at + width - 1; i >= at; i--) {
-            array[i] = (byte) ('0' + rest % 10);
-            rest /= 10;
-        }
+    /** Adds a run of rows, as {@link PlainRows.Runs} is given it. */
+    void rows(PlainRows rows, int from, int to, int mostBytes) {
+        int at = claim(mostBytes);
+        size = rows.write(from, to, array, at);
+    }
+
+    byte[] toArray() {
+        return Arrays.copyOf(array, size);
     }
 
     /** Forgets everything after the first {@code keep} bytes. */
@@ -106,7 +111,10 @@ final class Bytes {
     /** Takes the next bytes, and returns where they start. It may replace {@link #array}. */
     private int claim(int length) {
         if (array.length - size < length) {
-            array = Arrays.copyOf(array, Math.max(Math.addExact(size, length), 2 * array.length));
+            int needed = Math.addExact(size, length);
+            int doubled =
+                    needed <= MAX_KEPT_CAPACITY ? Math.min(2 * array.length, MAX_KEPT_CAPACITY) : 2 * array.length;
+            array = Arrays.copyOf(array, Math.max(needed, doubled));
         }
         size += length;
         return size - length;

@@ -3,9 +3,7 @@ package io.cutline.server.pg;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.cpu.Effort;
 import io.cutline.core.data.Batch;
-import io.cutline.core.expr.value.TextFormat;
 import io.cutline.core.expr.value.Zone;
-import io.cutline.plan.algebra.Lists;
 import io.cutline.sql.CopyResult;
 import io.cutline.sql.Result;
 import java.util.List;
@@ -93,20 +91,10 @@ final class Cursor implements AutoCloseable {
         }
         long sent = read(
                 Long.MAX_VALUE,
-                (rows, from, to) -> {
-                    for (int row = from; row < to; row++) {
-                        out.copyData(copy.format().line(texts(rows, row, zone)));
-                    }
-                },
+                (rows, from, to) -> out.copyData(rows.slice(from, to), copy.format(), zone),
                 checkpoint);
         out.signal(Output.Signal.COPY_DONE);
         return sent;
-    }
-
-    private static List<String> texts(Batch rows, int row, Zone zone) {
-        return Lists.map(
-                rows.columns(),
-                column -> column.isNull(row) ? null : TextFormat.format(column.type(), column.get(row), zone));
     }
 
     @Override

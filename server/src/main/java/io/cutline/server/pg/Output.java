@@ -5,14 +5,20 @@ import io.cutline.core.data.Batch;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.ObjectVector;
 import io.cutline.core.data.Vector;
+import io.cutline.core.expr.value.TextFormat;
 import io.cutline.core.expr.value.Values;
 import io.cutline.core.expr.value.Zone;
+import io.cutline.plan.algebra.Lists;
+import io.cutline.server.encode.PlainRows;
 import io.cutline.server.net.Client;
+import io.cutline.sql.CopyFormat;
 import io.cutline.sql.ResultTypeChanged;
 import io.cutline.sql.Session;
 import io.cutline.sql.parse.SqlException;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
+import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 
 /** The messages to the client. They gather until {@link #flush}, so that a small answer is one packet. */
 final class Output {
@@ -128,16 +134,29 @@ final class Output {
         end();
     }
 
-    void dataRows(Batch batch, int from, int to, Formats formats, Zone zone) {
-        Vector[] columns = batch.columns().toArray(Vector[]::new);
-        for (int row = from; row < to; row++) {
-            begin('D');
-            bytes.int16(columns.length);
-            for (int i = 0; i < columns.length; i++) {
-                value(columns[i], row, formats.isBinary(i), zone);
+    void dataRows(Batch batch, Formats formats, Zone zone) {
+        fieldRows('D', batch, formats::isBinary, zone);
+    }
+
+    private void fieldRows(char type, Batch batch, IntPredicate isBinary, Zone zone) {
+        rows(new DataRows(type, batch, isBinary, zone), row -> {
+            begin(type);
+            bytes.int16(batch.columns().size());
+            for (int i = 0; i < batch.columns().size(); i++) {
+                value(batch.column(i), row, isBinary.test(i), zone);
             }
             end();
-        }
+        });
+    }
+
+    /** @param other writes a row that is not plain */
+    private void rows(PlainRows rows, IntConsumer other) {
+        rows.forEach(
+                (from, to, mostBytes) -> {
+                    bytes.rows(rows, from, to, mostBytes);
+                    noteWhole();
+                },
+                other);
     }
 
     /** Starts a COPY TO STDOUT in which every column is text. */
@@ -155,6 +174,17 @@ final class Output {
         begin('d');
         bytes.text(line);
         end();
+    }
+
+    void copyData(Batch batch, CopyFormat format, Zone zone) {
+        rows(
+                new CopyRows(batch, format, zone),
+                row -> copyData(format.line(
+                        Lists.map(batch.columns(), column -> column.isNull(row) ? null : textOf(column, row, zone)))));
+    }
+
+    private static String textOf(Vector column, int row, Zone zone) {
+        return TextFormat.format(column.type(), column.get(row), zone);
     }
 
     void commandComplete(String tag) {
@@ -221,7 +251,7 @@ final class Output {
             if (binary) {
                 BinaryValues.write(bytes, column, row);
             } else {
-                TextValues.write(bytes, column, row, zone);
+                bytes.text(textOf(column, row, zone));
             }
             bytes.setInt32(start - Integer.BYTES, bytes.size() - start);
         }
@@ -239,6 +269,10 @@ final class Output {
 
     private void end() {
         bytes.setInt32(wholeBytes + 1, bytes.size() - wholeBytes - 1);
+        noteWhole();
+    }
+
+    private void noteWhole() {
         wholeBytes = bytes.size();
         if (wholeBytes >= CHUNK_BYTES) {
             flush();

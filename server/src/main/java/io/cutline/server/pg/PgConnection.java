@@ -340,7 +340,7 @@ final class PgConnection {
     }
 
     private Cursor.Reader sender(Formats formats) {
-        return (batch, from, to) -> out.dataRows(batch, from, to, formats, session.timeZone());
+        return (batch, from, to) -> out.dataRows(batch.slice(from, to), formats, session.timeZone());
     }
 
     /** @param valueBytes what the command's parameters take */

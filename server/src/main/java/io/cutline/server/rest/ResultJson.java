@@ -16,6 +16,7 @@ import io.cutline.exec.Execution;
 import io.cutline.sql.CutReport;
 import io.cutline.sql.Result;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.time.Instant;
@@ -26,6 +27,8 @@ import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.apache.lucene.util.ArrayUtil;
 
 /** A statement's result as JSON, written batch by batch. */
 final class ResultJson {
@@ -70,26 +73,48 @@ final class ResultJson {
 
     private static void rows(JsonGenerator json, Batch batch, Zone zone, Runnable checkpoint) throws IOException {
         try {
-            Effort.under(checkpoint, () -> {
-                try {
-                    rows(json, batch, zone);
-                } catch (IOException e) {
-                    throw new UncheckedIOException(e);
-                }
-            });
+            Effort.under(checkpoint, () -> rows(json, batch, zone));
         } catch (UncheckedIOException e) {
             throw e.getCause();
         }
     }
 
-    private static void rows(JsonGenerator json, Batch batch, Zone zone) throws IOException {
-        Vector[] columns = batch.columns().toArray(Vector[]::new);
-        for (int row = 0; row < batch.rows(); row++) {
+    /** @param json writes to a stream, as that of a reply does */
+    static void rows(JsonGenerator json, Batch batch, Zone zone) {
+        if (json.getPrettyPrinter() != null) {
+            IntStream.range(0, batch.rows()).forEach(row -> row(json, batch, row, zone));
+            return;
+        }
+        JsonRows plain = new JsonRows(batch, zone);
+        byte[][] buffer = {{}};
+        plain.forEach(
+                (from, to, mostBytes) -> {
+                    buffer[0] = ArrayUtil.growNoCopy(buffer[0], mostBytes);
+                    writeRaw(json, buffer[0], plain.write(from, to, buffer[0], 0));
+                },
+                row -> row(json, batch, row, zone));
+    }
+
+    /** To the generator, which puts the commas around them, all these rows are one value. */
+    private static void writeRaw(JsonGenerator json, byte[] rows, int length) {
+        try {
+            json.writeRawValue("");
+            json.flush();
+            ((OutputStream) json.getOutputTarget()).write(rows, 0, length);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    static void row(JsonGenerator json, Batch batch, int row, Zone zone) {
+        try {
             json.writeStartArray();
-            for (Vector column : columns) {
+            for (Vector column : batch.columns()) {
                 value(json, column, row, zone);
             }
             json.writeEndArray();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 
@@ -102,7 +127,7 @@ final class ResultJson {
             case DoubleVector doubles -> floating(json, doubles.values()[row], Double.toString(doubles.values()[row]));
             case LongVector longs -> value(json, longs.type(), longs.values()[row], zone);
             case ObjectVector objects -> {
-                switch (objects.values()[row]) {
+                switch (objects.get(row)) {
                     case String text when objects.type() == Type.JSON -> json.writeRawValue(text);
                     case String text -> json.writeString(text);
                     case Float number -> floating(json, number, number.toString());
@@ -131,17 +156,22 @@ final class ResultJson {
         }
     }
 
-    /** With plain digits where PostgreSQL gives them to a double, and always with a point, by which JSON's readers tell the type. */
     private static void floating(JsonGenerator json, double value, String shortest) throws IOException {
-        double size = Math.abs(value);
-        if (!Double.isFinite(value)) {
-            json.writeString(shortest);
-        } else if (size >= 1e-4 && size < 1e15 && shortest.contains("E")) {
-            String plain = new BigDecimal(shortest).stripTrailingZeros().toPlainString();
-            json.writeNumber(plain.contains(".") ? plain : plain + ".0");
+        if (Double.isFinite(value)) {
+            json.writeNumber(finite(value, shortest));
         } else {
-            json.writeNumber(shortest);
+            json.writeString(shortest);
         }
+    }
+
+    /** With plain digits where PostgreSQL gives them to a double, and always with a point, by which JSON's readers tell the type. */
+    static String finite(double value, String shortest) {
+        double size = Math.abs(value);
+        if (size < 1e-4 || size >= 1e15 || !shortest.contains("E")) {
+            return shortest;
+        }
+        String plain = new BigDecimal(shortest).stripTrailingZeros().toPlainString();
+        return plain.contains(".") ? plain : plain + ".0";
     }
 
     /** In UTC if the zone's offset is more than ISO 8601's readers take. */

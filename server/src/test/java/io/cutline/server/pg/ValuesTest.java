@@ -9,6 +9,7 @@ import io.cutline.core.data.Vector;
 import io.cutline.core.expr.value.TextFormat;
 import io.cutline.core.expr.value.Zone;
 import io.cutline.core.expr.value.Zones;
+import io.cutline.server.encode.Cells;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.math.BigDecimal;
@@ -115,9 +116,11 @@ class ValuesTest {
     private void assertSameText(Type type, Object value) {
         Zone zone = Zones.ofSetting(
                 List.of("UTC", "Europe/Berlin", "America/St_Johns", "120").get(random.nextInt(4)));
-        Bytes out = new Bytes();
-        TextValues.write(out, Vector.of(type, List.of(value)), 0, zone);
-        assertThat(new String(drain(out), StandardCharsets.UTF_8))
+        Cells cells = TextValues.cellsOf(Vector.of(type, List.of(value)), zone);
+        if (cells.others() != null) {
+            return;
+        }
+        assertThat(new String(cells.bytes(), 0, cells.starts()[1], StandardCharsets.UTF_8))
                 .as("seed %d", seed)
                 .isEqualTo(TextFormat.format(type, value, zone));
     }

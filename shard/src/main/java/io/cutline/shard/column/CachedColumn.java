@@ -20,8 +20,11 @@ public final class CachedColumn {
     /** Reading one row's keyword from a segment costs about as much as reading the codes of this many in turn. */
     public static final int ROWS_PER_KEYWORD = 8;
 
+    /** And about as much as building the codes of this many, since a scattered row's keyword is in a block that must be decoded. */
+    private static final int ROWS_BUILT_PER_KEYWORD = 32;
+
     /** Keywords that are read one by one get their codes once that would have paid within so many ticks. */
-    private static final int TICKS_TO_REPAY = 120;
+    private static final int TICKS_TO_REPAY = 3600;
 
     private static final int WORKING_BYTES_PER_ROW = 32;
 
@@ -83,9 +86,14 @@ public final class CachedColumn {
             countedSinceTick = cache.tick();
             singleReads.set(0);
         }
-        return ROWS_PER_KEYWORD * singleReads.addAndGet(reads) >= source.rows()
-                ? codes(rows)
-                : peek(rows, field.dictionary());
+        if (peek(rows, field.dictionary()) != null) {
+            return codes(rows);
+        }
+        if (ROWS_BUILT_PER_KEYWORD * singleReads.addAndGet(reads) < source.rows()) {
+            return null;
+        }
+        singleReads.set(0);
+        return codes(rows);
     }
 
     /** Builds it ahead of need. */

@@ -1,6 +1,7 @@
 package io.cutline.shard.column;
 
 import io.cutline.core.data.TextDictionary;
+import io.cutline.core.data.Utf8Text;
 import io.cutline.core.expr.value.SeededHash;
 import io.cutline.core.expr.value.Values;
 import java.io.IOException;
@@ -98,6 +99,23 @@ public final class Dictionary implements TextDictionary {
     @Override
     public String value(int code) {
         return code < MOST_STRINGS ? strings[code] : values.string(code);
+    }
+
+    @Override
+    public boolean addUtf8(int[] codes, int count, Utf8Text.Builder into) {
+        int[] fetched = new int[AT_ONCE];
+        for (int from = 0; from < count; from += AT_ONCE) {
+            int to = Math.min(count, from + AT_ONCE);
+            values.fetch(codes, from, to, fetched);
+            for (int i = from; i < to; i++) {
+                if (codes[i] == NONE) {
+                    into.addNull();
+                } else if (!values.addTo(codes[i], into)) {
+                    return false;
+                }
+            }
+        }
+        return true;
     }
 
     /** The value's hash code, without fetching the value. */

@@ -1,5 +1,6 @@
 package io.cutline.shard.column;
 
+import io.cutline.core.data.Utf8Text;
 import java.util.function.IntPredicate;
 
 /** The values of some rows, which are known by their position. */
@@ -19,4 +20,10 @@ public interface RowValues {
      * @return how many rows were read
      */
     int readText(SharedField field, int[] rows, int count, Object[] into, int offset, IntPredicate admits);
+
+    /**
+     * As {@link #readText} for a column of the type text, but without making strings. It adds the values of the first rows, and stops at
+     * one that is too long, or that it has only as a string.
+     */
+    default void readUtf8(SharedField field, int[] rows, int count, Utf8Text.Builder into) {}
 }

@@ -1,5 +1,6 @@
 package io.cutline.shard.column;
 
+import io.cutline.core.data.Utf8Text;
 import io.cutline.core.expr.value.SeededHash;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -97,6 +98,13 @@ final class Utf8Values {
             System.arraycopy(page(codes[i]), start(known, codes[i]), all, at, lengths[i]);
         }
         return all;
+    }
+
+    /** As {@link Dictionary#addUtf8}, for one code. */
+    boolean addTo(int code, Utf8Text.Builder into) {
+        int[] known = ends;
+        int start = start(known, code);
+        return into.add(page(code), start, known[code] - start);
     }
 
     boolean equals(int code, BytesRef value) {

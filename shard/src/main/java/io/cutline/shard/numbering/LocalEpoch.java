@@ -182,7 +182,10 @@ final class LocalEpoch {
     void keepUpColumns() {
         use(numbering -> {
             numbering.dropUnused();
-            readNewest(numbering, numbering.columns()::catchUp);
+            readNewest(numbering, reader -> {
+                numbering.columns().catchUp(reader);
+                numbering.outputs().catchUp(reader);
+            });
         });
     }
 

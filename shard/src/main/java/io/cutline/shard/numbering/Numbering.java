@@ -39,6 +39,7 @@ final class Numbering {
     private final Tail tail;
     private final OrderedColumns columns;
     private final NewestKeys newestKeys;
+    private final OutputColumns outputs;
 
     /** By row, for the rows that were written before the epoch. Made only for scans that find their rows in the parts. */
     private final Map<Part, int[]> slotsByPart = new MapMaker().weakKeys().makeMap();
@@ -65,6 +66,7 @@ final class Numbering {
         name = new NumberingName(index, shard, epoch.key().name(), epoch.number(), file.size(), file.digest());
         columns = new OrderedColumns(room);
         newestKeys = new NewestKeys(name);
+        outputs = new OutputColumns(room);
         tail = new Tail(file.size(), file.digest());
         tail.restore(saved.writes(), new ByteArrayDataInput(saved.bytes()));
         followedSeqNo = epoch.seqNo() + saved.writes();
@@ -86,6 +88,10 @@ final class Numbering {
         return columns;
     }
 
+    OutputColumns outputs() {
+        return outputs;
+    }
+
     long followedSeqNo() {
         return followedSeqNo;
     }
@@ -99,6 +105,7 @@ final class Numbering {
         if (users.decrementAndGet() == 0) {
             IOUtils.closeWhileHandlingException(file);
             columns.dropAll();
+            outputs.dropAll();
         }
     }
 
@@ -239,6 +246,7 @@ final class Numbering {
 
     /** Makes what scans have been using of another epoch, so that none of them has to. */
     void takeAfter(Numbering older, NumberedReader reader) {
+        outputs.takeAfter(older.outputs);
         columns.takeAfter(older.columns, reader);
         if (!room.isCrowded()) {
             reader.reader().parts().stream()
@@ -345,6 +353,7 @@ final class Numbering {
 
     /** Drops what is kept only for speed, if it is not in use or there is no room. */
     void dropUnused() {
+        outputs.dropUnused();
         columns.dropUnused();
         if (room.tick() - searchedAtTick > TICKS_OF_HASHES || room.isCrowded()) {
             hashes = new int[0];

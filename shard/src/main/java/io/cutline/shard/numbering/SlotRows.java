@@ -2,6 +2,9 @@ package io.cutline.shard.numbering;
 
 import io.cutline.core.data.Batch;
 import io.cutline.core.data.Column;
+import io.cutline.core.data.ObjectVector;
+import io.cutline.core.data.Type;
+import io.cutline.core.data.Utf8Text;
 import io.cutline.core.data.Vector;
 import io.cutline.core.data.VectorBuilder;
 import io.cutline.core.memory.MemoryAccount;
@@ -12,7 +15,12 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.apache.lucene.util.BytesRef;
 
@@ -39,10 +47,10 @@ record SlotRows(NumberedReader reader, int[] slots, PartScan scan, MemoryAccount
         Column key = reader.numbering().epoch().key();
         List<Column> others =
                 columns.stream().filter(column -> !column.equals(key)).toList();
+        AtomicLong held = new AtomicLong();
         try (Reservation forRows = new Reservation(memory);
                 Reservation forKeys = new Reservation(memory)) {
-            List<Vector> vectors = new ArrayList<>(
-                    others.isEmpty() ? List.of() : readStored(others, forRows).columns());
+            List<Vector> vectors = new ArrayList<>(readValues(others, more -> forRows.cover(held.addAndGet(more))));
             Vector keys = others.size() < columns.size() ? spell(key, spelledFrom, forKeys) : null;
             for (int position = 0; position < columns.size(); position++) {
                 if (columns.get(position).equals(key)) {
@@ -55,14 +63,63 @@ record SlotRows(NumberedReader reader, int[] slots, PartScan scan, MemoryAccount
         }
     }
 
-    private Batch readStored(List<Column> columns, Reservation working) {
-        long[] bytes = {(long) WORKING_BYTES_PER_ROW * slots.length};
-        working.cover(bytes[0]);
-        int[] places = new int[slots.length];
+    /** Takes what it can from the columns' layouts, and reads the stored rows once for all the rest. */
+    private List<Vector> readValues(List<Column> columns, LongConsumer working) {
+        OutputColumns outputs = reader.numbering().outputs();
+        List<Optional<OutputColumns.Layout>> layouts =
+                columns.stream().map(outputs::get).toList();
+        List<Column> lacking = IntStream.range(0, columns.size())
+                .filter(i -> layouts.get(i).isEmpty())
+                .mapToObj(columns::get)
+                .toList();
+        lacking.forEach(column -> outputs.noteReads(column, slots.length));
+        Iterator<Vector> stored = lacking.isEmpty()
+                ? Collections.emptyIterator()
+                : readStored(slots, lacking, working).columns().iterator();
+        List<Vector> values = new ArrayList<>();
+        for (int i = 0; i < columns.size(); i++) {
+            Optional<OutputColumns.Layout> layout = layouts.get(i);
+            values.add(layout.isPresent() ? readLaidOut(columns.get(i), layout.get(), working) : stored.next());
+        }
+        return values;
+    }
+
+    private Vector readLaidOut(Column column, OutputColumns.Layout layout, LongConsumer working) {
+        long perRow =
+                layout.values().sizeInBytes() / Math.max(1, layout.values().size());
+        working.accept((WORKING_BYTES_PER_ROW + perRow) * slots.length);
+        int[] present = new int[slots.length];
+        int[] missing = new int[slots.length];
+        int found = 0;
+        int missed = 0;
+        for (int slot : slots) {
+            if (layout.has(slot)) {
+                present[found++] = slot;
+            } else {
+                missing[missed++] = slot;
+            }
+        }
+        Vector laidOut = layout.values().gather(present, found);
+        if (missed == 0) {
+            return laidOut;
+        }
+        reader.numbering().outputs().noteReads(column, missed);
+        Batch rest = readStored(Arrays.copyOf(missing, missed), List.of(column), working);
+        int[] order = present;
+        for (int place = 0, first = 0, second = found; place < slots.length; place++) {
+            order[place] = layout.has(slots[place]) ? first++ : second++;
+        }
+        return Batch.concat(List.of(column.type()), List.of(new Batch(found, List.of(laidOut)), rest))
+                .column(0)
+                .gather(order, order.length);
+    }
+
+    private Batch readStored(int[] some, List<Column> columns, LongConsumer working) {
+        working.accept((long) WORKING_BYTES_PER_ROW * some.length);
+        int[] places = new int[some.length];
         List<Batch> batches = new ArrayList<>();
-        scan.read(reader.reader(), reader.numbering().seqNosOf(slots, places), columns, memory, batch -> {
-            bytes[0] += batch.sizeInBytes();
-            working.cover(bytes[0]);
+        scan.read(reader.reader(), reader.numbering().seqNosOf(some, places), columns, memory, batch -> {
+            working.accept(batch.sizeInBytes());
             batches.add(batch);
         });
         return Batch.concat(columns.stream().map(Column::type).toList(), batches)
@@ -74,18 +131,41 @@ record SlotRows(NumberedReader reader, int[] slots, PartScan scan, MemoryAccount
         KeyList.Keys keys = reader.numbering().keys(reader.seen());
         long bytes = (long) BYTES_PER_KEY * slots.length;
         working.cover(bytes);
-        VectorBuilder spelt = new VectorBuilder(key.type(), slots.length);
+        Utf8Text.Builder text = key.type() == Type.TEXT ? new Utf8Text.Builder(slots.length) : null;
+        VectorBuilder spelt = new VectorBuilder(key.type(), text == null ? slots.length : 0);
         for (int slot : slots) {
             int number = reader.seen().numberOf(slot);
             BytesRef one = number < from ? null : keys.at(number);
-            if (one == null) {
-                spelt.addNull();
-            } else {
+            if (one != null) {
                 bytes += 2L * one.length;
                 working.cover(bytes);
-                KeysByNumber.add(key.type(), one.bytes, one.offset, one.length, spelt);
+            }
+            if (text != null && !add(one, text)) {
+                spelt.addAll(new ObjectVector(text.finish()));
+                text = null;
+            }
+            if (text == null) {
+                add(one, key.type(), spelt);
             }
         }
-        return spelt.build();
+
+        return text == null ? spelt.build() : new ObjectVector(text.finish());
+    }
+
+    /** False if the key is too long for that. */
+    private static boolean add(BytesRef key, Utf8Text.Builder into) {
+        if (key == null) {
+            into.addNull();
+            return true;
+        }
+        return into.add(key.bytes, key.offset, key.length);
+    }
+
+    private static void add(BytesRef key, Type type, VectorBuilder into) {
+        if (key == null) {
+            into.addNull();
+        } else {
+            KeysByNumber.add(type, key.bytes, key.offset, key.length, into);
+        }
     }
 }

@@ -5,6 +5,7 @@ import io.cutline.core.data.CodedText;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.data.Type;
+import io.cutline.core.data.Utf8Text;
 import io.cutline.core.expr.value.Words;
 import io.cutline.shard.Version;
 import io.cutline.shard.codec.IdFinder;
@@ -225,6 +226,22 @@ public final class Segment extends Part {
                     value == null ? null : new String(value.bytes, value.offset, value.length, StandardCharsets.UTF_8);
         }
         return count;
+    }
+
+    /** As {@link io.cutline.shard.column.RowValues#readUtf8}, for rows that rise. */
+    public void readUtf8(Column column, int[] picked, int count, Utf8Text.Builder into) throws IOException {
+        if (count == 0 || column.equals(Column.SOURCE) || picked[0] < rowsBefore(column)) {
+            return;
+        }
+        Texts values = texts(column.name());
+        for (int i = 0; i < count; i++) {
+            BytesRef value = values.of(picked[i]);
+            if (value == null) {
+                into.addNull();
+            } else if (!into.add(value.bytes, value.offset, value.length)) {
+                return;
+            }
+        }
     }
 
     private interface Texts {

@@ -6,6 +6,7 @@ import io.cutline.core.data.DoubleVector;
 import io.cutline.core.data.LongVector;
 import io.cutline.core.data.ObjectVector;
 import io.cutline.core.data.Type;
+import io.cutline.core.data.Utf8Text;
 import io.cutline.core.data.Vector;
 import io.cutline.core.memory.MemoryAccount;
 import io.cutline.core.memory.Reservation;
@@ -142,6 +143,15 @@ public final class BatchBuilder {
         /** Null unless the batch's text so far is all in {@link #codes}, by this dictionary. */
         private Dictionary codedBy;
 
+        /** Null unless it is all here. It may have more rows than the batch, if a later column had no room for those. */
+        private Utf8Text.Builder utf8;
+
+        /** Keeps that builder's arrays for the next batch. */
+        private Utf8Text.Builder spareUtf8;
+
+        /** If so UTF-8 is no longer tried, which would read each batch's first value twice. */
+        private boolean hasWideValues;
+
         /** Where the batch's bytes stood when this column began to read. */
         private long bytesBefore;
 
@@ -173,30 +183,104 @@ public final class BatchBuilder {
             boolean measured = source == null || source.dictionary().longest() > CodedText.LONGEST;
             if (!measured && (offset == 0 || source.dictionary().equals(codedBy))) {
                 codedBy = source.dictionary();
+                utf8 = null;
                 codes = ArrayUtil.grow(codes, offset + count);
                 addCodes(picked, count, offset);
                 return count;
             }
-            strings = ArrayUtil.grow(strings, offset + count);
-            if (codedBy != null) {
-                System.arraycopy(takeCoded(offset).values(), 0, strings, 0, offset);
-            }
             bytesBefore = bytes;
-            if (source == null) {
-                return slice.readText(field, picked, count, strings, offset, this::admit);
+            int added = type == Type.TEXT ? addUtf8(picked, count, offset) : 0;
+            return added > 0 ? added : addStrings(picked, count, offset);
+        }
+
+        /** Says how many of the rows it has added. If none, they are to be read as strings. */
+        private int addUtf8(int[] picked, int count, int offset) {
+            if (!goOnAsUtf8(offset)) {
+                return 0;
             }
-            Dictionary dictionary = source.dictionary();
+            if (hasWideValues) {
+                return 0;
+            } else if (source == null) {
+                current.readUtf8(field, picked, count, utf8);
+            } else {
+                source.dictionary().addUtf8(readCodes(picked, count), count, utf8);
+            }
+            int read = utf8.rows() - offset;
+            if (read > 0 && (bytes - bytesBefore + 2L * utf8.bytesFrom(offset)) * textColumns <= Batch.TARGET_BYTES) {
+                admit(utf8.bytesFrom(offset));
+                return read;
+            }
+            int admitted = 0;
+            while (admitted < read && admit(utf8.length(offset + admitted))) {
+                admitted++;
+            }
+            return admitted;
+        }
+
+        /** Has {@link #utf8} hold the batch's rows so far. False if those are strings. */
+        private boolean goOnAsUtf8(int offset) {
+            if (utf8 == null && (offset == 0 || codedBy != null)) {
+                spareUtf8 = spareUtf8 == null ? new Utf8Text.Builder(0) : spareUtf8;
+                utf8 = spareUtf8;
+                utf8.truncate(0);
+                if (codedBy != null && offset > 0) {
+                    utf8.addAll(ObjectVector.toUtf8(takeCoded(offset)));
+                }
+                codedBy = null;
+            }
+            if (utf8 != null) {
+                utf8.truncate(offset);
+            }
+            return utf8 != null;
+        }
+
+        private int[] readCodes(int[] picked, int count) {
             codes = ArrayUtil.grow(codes, count);
             source.read(picked, count, codes, 0);
             boolean hasNulls = source.hasNulls();
+            int[] narrow = new int[count];
             for (int i = 0; i < count; i++) {
-                String value = hasNulls && source.isNull(picked[i]) ? null : dictionary.value((int) codes[i]);
-                if (measured && value != null && !admit(value.length())) {
+                narrow[i] = hasNulls && source.isNull(picked[i]) ? Dictionary.NONE : (int) codes[i];
+            }
+            return narrow;
+        }
+
+        /** Short ones join the UTF-8 before them, so that a memtable's few rows do not make a segment's strings. */
+        private int addStrings(int[] picked, int count, int offset) {
+            strings = ArrayUtil.grow(strings, offset + count);
+            int read = source == null
+                    ? current.readText(field, picked, count, strings, offset, this::admit)
+                    : spell(readCodes(picked, count), offset);
+            hasWideValues |= strings[offset] instanceof String first && first.length() > Utf8Text.LONGEST;
+            if (utf8 != null) {
+                int added = 0;
+                while (offset > 0 && added < read && utf8.add((String) strings[offset + added])) {
+                    added++;
+                }
+                if (offset == 0 || added < read) {
+                    System.arraycopy(takeUtf8(offset).values(), 0, strings, 0, offset);
+                }
+            }
+            return read;
+        }
+
+        private int spell(int[] some, int offset) {
+            for (int i = 0; i < some.length; i++) {
+                String value =
+                        some[i] == Dictionary.NONE ? null : source.dictionary().value(some[i]);
+                if (value != null && !admit(value.length())) {
                     return i;
                 }
                 strings[offset + i] = value;
             }
-            return count;
+            return some.length;
+        }
+
+        private ObjectVector takeUtf8(int rows) {
+            utf8.truncate(rows);
+            ObjectVector text = new ObjectVector(utf8.take());
+            utf8 = null;
+            return text;
         }
 
         /** Charges for one more value, unless this column has had its share of a batch. */
@@ -258,6 +342,9 @@ public final class BatchBuilder {
         Vector build(int rows) {
             if (codedBy != null) {
                 return takeCoded(rows);
+            } else if (utf8 != null) {
+                Arrays.fill(strings, null);
+                return takeUtf8(rows);
             }
             if (type.storage() == Type.Storage.OBJECT) {
                 Object[] values = Arrays.copyOf(strings, rows);

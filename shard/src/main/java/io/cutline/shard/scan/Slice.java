@@ -1,5 +1,6 @@
 package io.cutline.shard.scan;
 
+import io.cutline.core.data.Utf8Text;
 import io.cutline.shard.ShardReader;
 import io.cutline.shard.column.CachedColumn;
 import io.cutline.shard.column.Codes;
@@ -62,6 +63,17 @@ public record Slice(Part part, int from, int to, long seqNo) implements RowValue
             return keywords.isPresent()
                     ? part.columns().get(field).readKeywords(keywords.get(), rows, count, into, offset, admits)
                     : part.readText(field.column(), rows, count, into, offset, admits);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
+    public void readUtf8(SharedField field, int[] rows, int count, Utf8Text.Builder into) {
+        try {
+            if (part instanceof Segment segment && !field.isHashed()) {
+                segment.readUtf8(field.column(), rows, count, into);
+            }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
