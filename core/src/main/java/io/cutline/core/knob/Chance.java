@@ -4,6 +4,8 @@ package io.cutline.core.knob;
 public enum Chance {
     /** A node finds that it cannot serve the next page from its join index. */
     DECLINE,
+    /** A join goes by numbers, since workers have lately declined classes for its like. */
+    NO_CLASSES,
     /** Other queries hold the memory, so that what can spill must. */
     SHORTAGE,
     /** A task's reply is full, so it ends its chunk. */

@@ -42,6 +42,7 @@ record Coordinator(
             Counter retries,
             Counter hedges,
             Counter byNumbers,
+            Counter byClasses,
             Counter declined,
             List<Counter> doneByMethod,
             List<Counter> declinedByMethod) {
@@ -51,6 +52,7 @@ record Coordinator(
                     meters.counter("cutline.scan.retries"),
                     meters.counter("cutline.scan.hedges"),
                     meters.counter("cutline.joins.by_numbers"),
+                    meters.counter("cutline.joins.by_classes"),
                     meters.counter("cutline.joins.declined"),
                     byMethod(meters, "done"),
                     byMethod(meters, "declined"));

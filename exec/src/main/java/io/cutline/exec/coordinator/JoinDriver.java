@@ -74,7 +74,8 @@ record JoinDriver(Scans scans) {
     /** Many declines by a node pass within a moment, so it tries again for a small part of the time that the keys would take. */
     private Outcome attemptTentatively(JoinMethod method, JoinStrategy strategy, Context outer, Tentative sink) {
         NumberedScans numbered = new NumberedScans(scans);
-        for (long pauseMillis = FIRST_PAUSE_MILLIS; ; pauseMillis *= 2) {
+        long pauseMillis = FIRST_PAUSE_MILLIS;
+        while (true) {
             Context context = outer.part();
             try (var _ = context.memory()) {
                 Outcome outcome = strategy.run(new Attempt(context, sink, numbered));
@@ -82,6 +83,7 @@ record JoinDriver(Scans scans) {
                     sink.giveUp(declined.explanation());
                 }
                 if (method.readsNumbers()) {
+                    numbered.markServed();
                     scans.coordinator().counters().byNumbers().increment();
                     scans.coordinator().tries().noteServed(scans.query().plan());
                 }
@@ -89,6 +91,10 @@ record JoinDriver(Scans scans) {
             } catch (NumberedScans.Declined e) {
                 sink.giveUp(e.getMessage());
                 numbered.markDeclined();
+                if (numbered.giveUpClasses()) {
+                    scans.note("A join went by numbers and not by classes, since " + e.getMessage());
+                    continue;
+                }
                 if (!isWorthWaiting(pauseMillis)) {
                     scans.coordinator().counters().declined().increment();
                     if (pauseMillis == FIRST_PAUSE_MILLIS && !scans.isForced()) {
@@ -100,6 +106,7 @@ record JoinDriver(Scans scans) {
                 }
             }
             scans.pause(pauseMillis);
+            pauseMillis *= 2;
         }
     }
 

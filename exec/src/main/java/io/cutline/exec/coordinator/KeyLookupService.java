@@ -7,20 +7,23 @@ import io.cutline.core.expr.value.Values;
 import io.cutline.core.knob.Knob;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Transport;
+import io.cutline.core.wire.Since;
+import io.cutline.exec.exchange.RemoteWork;
 import io.cutline.metadata.IndexInfo;
 import io.cutline.metadata.MetadataView;
+import io.cutline.plan.algebra.Lists;
 import io.cutline.shard.Shard;
 import io.cutline.shard.join.NumberSource;
 import io.cutline.shard.join.Origin;
+import io.cutline.shard.numbering.ClassChanges;
+import io.cutline.shard.numbering.ClassPage;
 import io.cutline.shard.numbering.KeysByNumber;
 import io.cutline.shard.numbering.NumberingName;
 import io.cutline.shard.numbering.Numberings;
 import io.cutline.shard.numbering.Renumbering;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
@@ -28,10 +31,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
-/** Lets workers learn what numbers spell: it asks the origins for this node's join indices, and answers for its shards. Thread-safe. */
+/** Lets workers learn what numbers spell and which classes keys are in: it asks the origins for this node's join indices, and answers for its shards. Thread-safe. */
 final class KeyLookupService implements NumberSource {
     /** @param mostNumbers once the answers have so many in all, each further one has only a few */
     record Question(List<Range> ranges, int mostNumbers) {}
@@ -40,6 +41,22 @@ final class KeyLookupService implements NumberSource {
 
     record Renumbered(List<Optional<Renumbering>> answers) {}
 
+    @Since(9)
+    record PagesQuestion(Subject subject, List<PageWanted> wanted) {}
+
+    @Since(9)
+    record Pages(List<Optional<ClassPage>> answers) {}
+
+    @Since(9)
+    record ChangesQuestion(Subject subject, List<ChangesWanted> wanted) {}
+
+    @Since(9)
+    record Changes(List<Optional<ClassChanges>> answers) {}
+
+    private static final Rpc<PagesQuestion, Pages> CLASS_PAGES =
+            Rpc.of("join.class_pages", Rpc.Lane.BULK, PagesQuestion.class, Pages.class);
+    private static final Rpc<ChangesQuestion, Changes> CLASS_CHANGES =
+            Rpc.of("join.class_changes", Rpc.Lane.QUERY, ChangesQuestion.class, Changes.class);
     private static final Rpc<Question, Spelled> SPELL =
             Rpc.of("join.spell_numbers", Rpc.Lane.QUERY, Question.class, Spelled.class);
     private static final Rpc<Question, Spelled> BULK_SPELL =
@@ -72,9 +89,30 @@ final class KeyLookupService implements NumberSource {
                 RENUMBERING,
                 question -> new Renumbered(answer(question, shards, numberings::renumbering, Renumbering::to)),
                 cpu.executor(Priority.HEAVY));
+        serve(
+                CLASS_PAGES,
+                question -> new Pages(Lists.map(
+                        question.wanted,
+                        wanted -> shardOf(question.subject, wanted.shard(), shards)
+                                .flatMap(shard -> numberings.classPage(shard, question.subject, wanted)))),
+                cpu.executor(Priority.HEAVY));
+        serve(CLASS_CHANGES, question -> answer(question, shards, numberings), cpu.executor(Priority.NORMAL));
     }
 
-    private <R> void serve(Rpc<Question, R> call, Function<Question, R> answer, Executor executor) {
+    private static Optional<Shard> shardOf(Subject subject, int shard, LocalShards shards) {
+        return shards.shard(subject.origin().index(), subject.history(), shard);
+    }
+
+    /** The shards share a limit on their writes, since the answer has one connection with light queries. */
+    private static Changes answer(ChangesQuestion question, LocalShards shards, Numberings numberings) {
+        int mostWrites = Math.ceilDiv(FEW_NUMBERS.value(), Math.max(1, question.wanted.size()));
+        return new Changes(Lists.map(
+                question.wanted,
+                wanted -> shardOf(question.subject, wanted.shard(), shards)
+                        .flatMap(shard -> numberings.classChanges(shard, question.subject, wanted, mostWrites))));
+    }
+
+    private <Q, R> void serve(Rpc<Q, R> call, Function<Q, R> answer, Executor executor) {
         transport.serve(call, (_, question) -> CompletableFuture.supplyAsync(() -> answer.apply(question), executor));
     }
 
@@ -88,7 +126,7 @@ final class KeyLookupService implements NumberSource {
         long room = question.mostNumbers;
         for (Range range : question.ranges) {
             int to = (int) Math.min(range.to(), range.from() + Math.max(room, LEAST_IN_ANSWER));
-            Optional<T> answer = indexOf(range)
+            Optional<T> answer = indexOf(range.name().index())
                     .flatMap(index -> shards.shard(
                             index.uuid(), index.epoch(), range.name().shard()))
                     .flatMap(shard -> reading.read(shard, range.name(), range.from(), to));
@@ -106,18 +144,67 @@ final class KeyLookupService implements NumberSource {
                         0, (range.to() == Integer.MAX_VALUE ? range.name().sorted() : range.to()) - range.from()))
                 .sum();
         boolean few = asked <= FEW_NUMBERS.value();
-        return new Inquiry<>(
-                        ranges,
-                        few ? SPELL : BULK_SPELL,
-                        few ? FEW_NUMBERS.value() : MANY_NUMBERS.value(),
-                        Spelled::answers,
-                        KeysByNumber::to)
-                .start();
+        return few
+                ? ask(ranges, SPELL, FEW_NUMBERS.value(), Spelled::answers, KeysByNumber::to)
+                : ask(ranges, BULK_SPELL, MANY_NUMBERS.value(), Spelled::answers, KeysByNumber::to);
     }
 
     @Override
     public CompletableFuture<List<Optional<Renumbering>>> renumbering(List<Range> ranges) {
-        return new Inquiry<>(ranges, RENUMBERING, MANY_NUMBERS.value(), Renumbered::answers, Renumbering::to).start();
+        return ask(ranges, RENUMBERING, MANY_NUMBERS.value(), Renumbered::answers, Renumbering::to);
+    }
+
+    private <R, T> CompletableFuture<List<Optional<T>>> ask(
+            List<Range> ranges,
+            Rpc<Question, R> call,
+            int mostNumbers,
+            Function<R, List<Optional<T>>> open,
+            ToIntFunction<T> end) {
+        return new ShardInquiry<>(
+                        ranges,
+                        (nodes, some) -> ask(nodes, call, new Question(some, mostNumbers), open),
+                        (Range range, T answer) ->
+                                end.applyAsInt(answer) == range.from() && range.to() < Integer.MAX_VALUE)
+                .start(range -> replicasOf(range.name().index(), range.name().shard()));
+    }
+
+    @Override
+    public CompletableFuture<List<Optional<ClassPage>>> pages(Subject subject, List<PageWanted> wanted) {
+        return new ShardInquiry<>(
+                        wanted,
+                        (nodes, some) -> ask(nodes, CLASS_PAGES, new PagesQuestion(subject, some), Pages::answers),
+                        (PageWanted _, ClassPage _) -> false)
+                .start(page -> replicasOf(subject.origin().index(), page.shard()));
+    }
+
+    @Override
+    public CompletableFuture<List<Optional<ClassChanges>>> changes(Subject subject, List<ChangesWanted> wanted) {
+        return new ShardInquiry<>(
+                        wanted,
+                        (nodes, some) ->
+                                ask(nodes, CLASS_CHANGES, new ChangesQuestion(subject, some), Changes::answers),
+                        (ChangesWanted asked, ClassChanges answer) -> answer.throughSeqNo() == asked.afterSeqNo()
+                                && asked.throughSeqNo() > asked.afterSeqNo())
+                .start(changes -> replicasOf(subject.origin().index(), changes.shard()));
+    }
+
+    private <Q, R, T> CompletableFuture<Optional<RemoteWork.Answer<List<Optional<T>>>>> ask(
+            List<String> nodes, Rpc<Q, R> call, Q question, Function<R, List<Optional<T>>> open) {
+        return (call.lane() == Rpc.Lane.BULK
+                        ? questions.askPatiently(nodes, call, question)
+                        : questions.ask(nodes, call, question))
+                .thenApply(given ->
+                        given.map(answer -> new RemoteWork.Answer<>(answer.node(), open.apply(answer.reply()))));
+    }
+
+    /** This node first, and the others in an order of its own, so that workers share out their questions. */
+    private List<String> replicasOf(UUID index, int shard) {
+        String self = transport.self();
+        return indexOf(index).stream()
+                .flatMap(known -> known.groupOf(shard).readers().stream())
+                .sorted(Comparator.comparingLong(
+                        node -> node.equals(self) ? Long.MIN_VALUE : Values.mix(Objects.hash(self, node))))
+                .toList();
     }
 
     /** A node that has yet to hear of any index knows of no deletion. */
@@ -126,91 +213,9 @@ final class KeyLookupService implements NumberSource {
         return !catalog.state().indices().isEmpty() && indexOf(origin.index()).isEmpty();
     }
 
-    private Optional<IndexInfo> indexOf(Range range) {
-        return indexOf(range.name().index());
-    }
-
     private Optional<IndexInfo> indexOf(UUID uuid) {
         return catalog.state().indices().values().stream()
                 .filter(index -> index.uuid().equals(uuid))
                 .findAny();
-    }
-
-    /** Some ranges, asked for in one call to each set of replicas. What one replica lacks is asked of the next. */
-    private final class Inquiry<R, T> {
-        private final List<Range> ranges;
-        private final Rpc<Question, R> call;
-        private final int mostNumbers;
-        private final Function<R, List<Optional<T>>> open;
-        private final ToIntFunction<T> end;
-        private final List<Optional<T>> answers;
-
-        Inquiry(
-                List<Range> ranges,
-                Rpc<Question, R> call,
-                int mostNumbers,
-                Function<R, List<Optional<T>>> open,
-                ToIntFunction<T> end) {
-            this.ranges = ranges;
-            this.call = call;
-            this.mostNumbers = mostNumbers;
-            this.open = open;
-            this.end = end;
-            answers =
-                    Collections.synchronizedList(new ArrayList<>(Collections.nCopies(ranges.size(), Optional.empty())));
-        }
-
-        CompletableFuture<List<Optional<T>>> start() {
-            Map<List<String>, List<Integer>> byReplicas = IntStream.range(0, ranges.size())
-                    .boxed()
-                    .collect(Collectors.groupingBy(at -> replicasOf(ranges.get(at))));
-            return CompletableFuture.allOf(byReplicas.entrySet().stream()
-                            .map(some -> ask(some.getKey(), some.getValue()))
-                            .toArray(CompletableFuture[]::new))
-                    .thenApply(_ -> List.copyOf(answers));
-        }
-
-        /** This node first, and the others in an order of its own, so that workers share out their questions. */
-        private List<String> replicasOf(Range range) {
-            String self = transport.self();
-            return indexOf(range).stream()
-                    .flatMap(index -> index.groupOf(range.name().shard()).readers().stream())
-                    .sorted(Comparator.comparingLong(
-                            node -> node.equals(self) ? Long.MIN_VALUE : Values.mix(Objects.hash(self, node))))
-                    .toList();
-        }
-
-        private CompletableFuture<Void> ask(List<String> nodes, List<Integer> positions) {
-            if (nodes.isEmpty() || positions.isEmpty()) {
-                return CompletableFuture.completedFuture(null);
-            }
-            Question question = new Question(positions.stream().map(ranges::get).toList(), mostNumbers);
-            return (mostNumbers == MANY_NUMBERS.value()
-                            ? questions.askPatiently(nodes, call, question)
-                            : questions.ask(nodes, call, question))
-                    .thenCompose(given -> given.map(answer -> ask(
-                                    nodes.stream()
-                                            .filter(node -> !node.equals(answer.node()))
-                                            .toList(),
-                                    take(positions, open.apply(answer.reply()))))
-                            .orElseGet(() -> CompletableFuture.completedFuture(null)));
-        }
-
-        /** Gives the positions for which the replica had nothing, as it may if it lags. */
-        private List<Integer> take(List<Integer> positions, List<Optional<T>> given) {
-            List<Integer> lacking = new ArrayList<>();
-            for (int i = 0; i < positions.size(); i++) {
-                Range range = ranges.get(positions.get(i));
-                Optional<T> answer = given.get(i);
-                if (answer.isPresent()) {
-                    answers.set(positions.get(i), answer);
-                }
-                if (answer.isEmpty()
-                        || (end.applyAsInt(answer.get()) == range.from() && range.to() < Integer.MAX_VALUE)) {
-                    lacking.add(positions.get(i));
-                }
-            }
-            return lacking;
-        }
     }
 }

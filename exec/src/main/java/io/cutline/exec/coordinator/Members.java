@@ -9,6 +9,7 @@ import io.cutline.exec.operator.Context;
 import io.cutline.exec.operator.Sink;
 import io.cutline.plan.algebra.Lists;
 import io.cutline.plan.physical.NumberedSide;
+import io.cutline.shard.numbering.ClassSet;
 import io.cutline.shard.numbering.NumberSet;
 import io.cutline.shard.numbering.Selection;
 import java.util.ArrayList;
@@ -18,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeSet;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
@@ -29,8 +31,17 @@ import java.util.stream.LongStream;
  * @param values has a row for each code of each set
  * @param sets by rising shard
  * @param codeBases for each set, the row of its code 0
+ * @param classes present in place of the sets, if the members are given so. The values then have a row for each tag
  */
-record Members(Batch values, List<NumberSet> sets, int[] codeBases) {
+record Members(Batch values, List<NumberSet> sets, int[] codeBases, Optional<ClassSet> classes) {
+    Members(Batch values, List<NumberSet> sets, int[] codeBases) {
+        this(values, sets, codeBases, Optional.empty());
+    }
+
+    Members(Batch values, ClassSet classes) {
+        this(values, List.of(), new int[0], Optional.of(classes));
+    }
+
     static Members of(List<Type> types, List<Selection> selections) {
         record Based(NumberSet set, int base) {}
         List<Based> all = new ArrayList<>();
@@ -79,8 +90,18 @@ record Members(Batch values, List<NumberSet> sets, int[] codeBases) {
         return new Members(values.gather(rows, known.size()), recoded, new int[sets.size()]);
     }
 
+    /** Of classes it is an estimate, which is 0 only if they have no member. */
     int size() {
-        return Math.toIntExact(sets.stream().mapToLong(NumberSet::size).sum());
+        return classes.isPresent()
+                ? classes.get().expectedSize()
+                : Math.toIntExact(sets.stream().mapToLong(NumberSet::size).sum());
+    }
+
+    /** About what is sent of them. */
+    long bytesSent() {
+        return classes.isPresent()
+                ? classes.get().sizeInBytes()
+                : sets.stream().mapToLong(NumberSet::sizeInBytes).sum();
     }
 
     /** For each place, its row of the values. */

@@ -17,6 +17,12 @@ final class NumberTries {
 
     private final AtomicReference<Object> trying = new AtomicReference<>();
 
+    private final ClassTries classes = new ClassTries(System::nanoTime);
+
+    ClassTries classes() {
+        return classes;
+    }
+
     /** If so, the query must {@link #leave} later. */
     boolean mayTry(Plan statement, Object query) {
         return !declined.contains(statement) || trying.compareAndSet(null, query);

@@ -3,6 +3,7 @@ package io.cutline.exec.coordinator;
 import com.google.common.collect.Maps;
 import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.data.LongVector;
+import io.cutline.core.data.Vector;
 import io.cutline.exec.operator.Branch;
 import io.cutline.exec.operator.Context;
 import io.cutline.exec.operator.HashBuilder;
@@ -11,6 +12,7 @@ import io.cutline.exec.task.ByNumbers;
 import io.cutline.exec.task.ScanReply;
 import io.cutline.plan.algebra.Lists;
 import io.cutline.plan.physical.BuildKey;
+import io.cutline.plan.physical.Estimate;
 import io.cutline.plan.physical.KeySet;
 import io.cutline.plan.physical.NumberedJoin;
 import io.cutline.plan.physical.NumberedSide;
@@ -113,7 +115,7 @@ final class NumberedJoinRun {
     }
 
     private void report(NumberedSide side, Members members, PipelineRunner.Observer to) {
-        if (tableOf(side).steps().stream().allMatch(Step.Project.class::isInstance)) {
+        if (members.classes().isEmpty() && tableOf(side).steps().stream().allMatch(Step.Project.class::isInstance)) {
             to.observe(side.table(), members.size(), true);
         }
     }
@@ -164,12 +166,34 @@ final class NumberedJoinRun {
     }
 
     private Members select(NumberedSide side, NumberedScans through, Context context) {
-        var asked = new ByNumbers.Select(side.key(), side.origin().extent().map(Pipeline.Shards.class::cast));
-        Members members = through.select(wholeOriginOf(side), asked, tableOf(side), context);
+        var asked = new ByNumbers.Select(side.key(), side.origin().extent().map(Pipeline.Shards.class::cast), false);
+        Members members = ClassMembers.suit(side)
+                ? selectClasses(side, through, context)
+                : through.select(wholeOriginOf(side), asked, tableOf(side), context);
         int tags = members.values().rows();
         boolean pays =
                 tags <= MOST_COMPARED_TAGS && (scans.isForced() || tags <= members.size() / MEMBERS_PER_COMPARED_TAG);
-        return pays && !side.spelled() && !side.byPlace() ? members.sharingCodes() : members;
+        return pays && members.classes().isEmpty() && !side.spelled() && !side.byPlace()
+                ? members.sharingCodes()
+                : members;
+    }
+
+    /** For a side without values, of whose members the scan may give the keys in place of their places. */
+    Members selectPlacesOrKeys(NumberedSide side, Context context) {
+        return ClassMembers.isWhole(side.origin()) ? selectClasses(side, numbered, context) : select(side, context);
+    }
+
+    private Members selectClasses(NumberedSide side, NumberedScans through, Context context) {
+        double expected = side.table() == NumberedSide.NO_TABLE
+                ? side.origin().estimate().map(Estimate::rows).orElse(1.0)
+                : plan.tables().get(side.table()).expectedRows();
+        return through.selectClasses(side.origin(), side.key(), join.scan(), expected, tableOf(side), context);
+    }
+
+    /** The values of the driving side's members that have some keys, and perhaps of a few others. */
+    Members fetch(Vector keys, Context context) {
+        return numbered.fetchKeys(
+                driver().origin(), driver().key(), keys, scans.indexOf(join.scan()), tableOf(driver()), context);
     }
 
     /** The values of some of the driving side's members. */
@@ -280,7 +304,13 @@ final class NumberedJoinRun {
                 Members its = members.get(joins.size());
                 var origin = scans.originOf(side.origin(), side.key());
                 joins.add(new IndexJoin(
-                        side.column(), origin, its.sets(), its.codeBases(), side.byPlace(), side.match()));
+                        side.column(),
+                        origin,
+                        its.sets(),
+                        its.codeBases(),
+                        side.byPlace(),
+                        side.match(),
+                        its.classes()));
             }
         }
 
@@ -292,12 +322,15 @@ final class NumberedJoinRun {
         @Override
         public ScanReport report(StageSplit split, List<KeySet> keys) {
             List<KeySet> sent = new ArrayList<>();
-            for (IndexJoin each : joins) {
+            for (Members each : members) {
                 NumberedSide side = sides.get(sent.size());
-                long bytes =
-                        each.sets().stream().mapToLong(NumberSet::sizeInBytes).sum();
                 int width = join.existence().isPresent() ? 0 : side.types().size();
-                sent.add(new KeySet.Numbered(side.table(), width, each.size(), bytes));
+                sent.add(new KeySet.Numbered(
+                        side.table(),
+                        width,
+                        each.size(),
+                        each.bytesSent(),
+                        each.classes().isPresent()));
             }
             StageSplit shown = join.existence().isEmpty()
                     ? split

@@ -2,12 +2,16 @@ package io.cutline.exec.coordinator;
 
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Vector;
+import io.cutline.core.knob.Chance;
 import io.cutline.core.memory.Memory;
+import io.cutline.core.wire.WireLevel;
 import io.cutline.exec.operator.Context;
 import io.cutline.exec.task.ByNumbers;
 import io.cutline.exec.task.ScanReply;
+import io.cutline.metadata.IndexInfo;
 import io.cutline.plan.algebra.Lists;
 import io.cutline.plan.physical.KeySet;
+import io.cutline.plan.physical.NumberedSide;
 import io.cutline.plan.physical.Pipeline;
 import io.cutline.plan.physical.ShardCursor;
 import io.cutline.plan.physical.StageSplit;
@@ -25,6 +29,11 @@ final class NumberedScans {
     private final Scans scans;
     private final List<ScanReport> reports = new CopyOnWriteArrayList<>();
 
+    /** The kinds of the sides that this try has sent as classes. */
+    private final List<ClassTries.Kind> byClasses = new CopyOnWriteArrayList<>();
+
+    private volatile boolean mayTryClasses = true;
+
     /** Ends the try. */
     static final class Declined extends RuntimeException {
         private static final long serialVersionUID = 1;
@@ -41,6 +50,21 @@ final class NumberedScans {
     /** None of its scans so far counts. */
     void markDeclined() {
         reports.forEach(ScanReport::decline);
+    }
+
+    /** After a decline, says whether it was of classes. The next try then goes by numbers. */
+    boolean giveUpClasses() {
+        byClasses.forEach(scans.coordinator().tries().classes()::noteDeclined);
+        boolean any = !byClasses.isEmpty();
+        byClasses.clear();
+        mayTryClasses &= !any;
+        return any;
+    }
+
+    /** After a try that no node has declined. */
+    void markServed() {
+        byClasses.forEach(scans.coordinator().tries().classes()::noteServed);
+        scans.coordinator().counters().byClasses().increment(byClasses.isEmpty() ? 0 : 1);
     }
 
     Scans scans() {
@@ -61,7 +85,58 @@ final class NumberedScans {
         return Members.of(origin.types(), ask(origin, asked, List.of(), shown, List.of(), context, giveUp(origin)));
     }
 
-    /** The same among some numbers. */
+    /**
+     * The same, as classes if they can be given so and workers are likely to take them.
+     *
+     * @param joined the scan that they are for
+     */
+    Members selectClasses(
+            Pipeline.Scan origin,
+            Column key,
+            Pipeline.Scan joined,
+            double expectedSize,
+            Pipeline shown,
+            Context context) {
+        var kind = new ClassTries.Kind(
+                joined.index(),
+                joined.spec().columns(),
+                scans.originOf(origin, key),
+                origin.spec().columns(),
+                origin.spec().output());
+        int demand = demandOf(kind);
+        if (demand > 0) {
+            var asked = new ByNumbers.Select(key, Optional.empty(), true);
+            List<Selection> selections = ask(origin, asked, List.of(), shown, List.of(), context, giveUp(origin));
+            selections.removeIf(selection ->
+                    selection.classes().isEmpty() && selection.sets().isEmpty());
+            if (selections.stream().allMatch(selection -> selection.classes().isEmpty())) {
+                return Members.of(origin.types(), selections);
+            }
+            Optional<Members> members = new ClassMembers(scans, origin, expectedSize, demand).of(selections);
+            if (members.isPresent()) {
+                byClasses.add(kind);
+                return members.get();
+            }
+            scans.coordinator().tries().classes().noteDeclined(kind);
+            reports.stream()
+                    .filter(report -> report.scan.equals(shown.source()))
+                    .forEach(ScanReport::decline);
+        }
+        return select(origin, new ByNumbers.Select(key, Optional.empty(), false), shown, context);
+    }
+
+    /** As {@link ClassTries#demandOf}. */
+    private int demandOf(ClassTries.Kind kind) {
+        if (!mayTryClasses
+                || !WireLevel.allows(9)
+                || !scans.coordinator().host().store().joinIndices().takesClasses()
+                || Chance.NO_CLASSES.isForced()) {
+            return 0;
+        }
+        return scans.isForced() ? 1 : scans.coordinator().tries().classes().demandOf(kind);
+    }
+
+    /** As {@link #select}, among some numbers. */
     Members fetch(Pipeline.Scan origin, Column key, List<NumberSet> sets, Pipeline shown, Context context) {
         var asked = new ByNumbers.Fetch(key, sizeOf(sets), false, Optional.empty(), false);
         return Members.of(origin.types(), ask(origin, asked, sets, shown, List.of(), context, giveUp(origin)));
@@ -101,6 +176,21 @@ final class NumberedScans {
             scans.note(declined.size() + " shards of " + origin.index() + " found the keys' numbers themselves");
         }
         return Members.of(origin.types(), found);
+    }
+
+    /** The same among those that a join index of another index has for some keys. */
+    Members fetchKeys(
+            Pipeline.Scan origin, Column key, Vector keys, IndexInfo joined, Pipeline shown, Context context) {
+        Locator locator = scans.coordinator().locator();
+        var question = new Locator.Question(scans.originOf(origin, key), keys);
+        var located = scans.resultOf(locator.locate(question, joined))
+                .orElseThrow(() -> new Declined("no node knew the numbers of " + origin.index()));
+        List<NumberSet> sets = located.reply().sets();
+        long bytes = sets.stream().mapToLong(NumberSet::sizeInBytes).sum();
+        var sent = new KeySet.Located(NumberedSide.NO_TABLE, keys.size(), bytes);
+        Members found = fetchLocated(origin, key, keys, sets, sent, shown, context);
+        locator.notice(question.origin(), located, Lists.map(found.sets(), NumberSet::extent));
+        return found;
     }
 
     private static long sizeOf(List<NumberSet> sets) {

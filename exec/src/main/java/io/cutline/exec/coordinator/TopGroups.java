@@ -4,6 +4,7 @@ import io.cutline.core.data.Batch;
 import io.cutline.core.data.DoubleVector;
 import io.cutline.core.data.LongVector;
 import io.cutline.core.data.Type;
+import io.cutline.core.data.Vector;
 import io.cutline.core.expr.AggregateCall;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Expr.Ref;
@@ -224,21 +225,31 @@ final class TopGroups {
 
     private Outcome answer(NumberedJoinRun sorted, List<Step> bounding, Scans scans, Context context, Sink out) {
         List<NumberedSide> sides = List.of(sorted.driver().placesOnly());
-        Members all = sorted.select(sides.getFirst(), context);
+        Type keyType = inputs.getFirst().type();
+        Members all = sorted.driver().key().type() == keyType
+                ? sorted.selectPlacesOrKeys(sides.getFirst(), context)
+                : sorted.select(sides.getFirst(), context);
+        // Classes have no places, so their bounds come by key, with the rows counted for each of its members.
+        boolean byKey = all.classes().isPresent();
         RowCollector bounds = new RowCollector(context.memory());
-        sorted.scan(sides, List.of(all), bounding, context, bounds);
+        sorted.scan(sides, List.of(all), byKey ? bounding(scans, Integer.MAX_VALUE) : bounding, context, bounds);
         // Each place of a key has the bound of the whole key. So a key that is joined only in part proves nothing.
-        Candidates candidates = candidates(bounds.drain(boundsOf(Type.INTEGER)), scans);
-        int[] places = Arrays.stream(((LongVector) candidates.keys.column(0)).values())
+        Candidates candidates = candidates(bounds.drain(boundsOf(byKey ? keyType : Type.INTEGER)), scans);
+        Vector found = candidates.keys.column(0);
+        double bound = candidates.others * MARGIN;
+        RowCollector best = new RowCollector(context.memory());
+        if (Double.isFinite(bound) && found.size() > 0) {
+            Members few = byKey ? sorted.fetch(found, context) : sorted.fetch(all.numbersAt(inOrder(found)), context);
+            sorted.run(List.of(few), context, best);
+        }
+        return finishIfProved(best.drain(sort.types()), bound, found.size(), all.size(), scans, context, out);
+    }
+
+    private static int[] inOrder(Vector places) {
+        return Arrays.stream(((LongVector) places).values())
                 .mapToInt(Math::toIntExact)
                 .sorted()
                 .toArray();
-        double bound = candidates.others * MARGIN;
-        RowCollector best = new RowCollector(context.memory());
-        if (Double.isFinite(bound) && places.length > 0) {
-            sorted.run(List.of(sorted.fetch(all.numbersAt(places), context)), context, best);
-        }
-        return finishIfProved(best.drain(sort.types()), bound, places.length, all.size(), scans, context, out);
     }
 
     /** The pipeline up to its sort, with a scan of its own, since reports know scans by identity. */

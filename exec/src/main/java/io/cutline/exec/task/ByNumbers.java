@@ -19,9 +19,13 @@ public sealed interface ByNumbers {
      * In place of rows, the numbers of their keys in this column.
      *
      * @param only if present, any other shard gives an empty set, which tells workers of its numbering
+     * @param takesClasses whether a node may give the rows as classes instead, where it can
      */
     @Tag(0)
-    record Select(Column key, Optional<Pipeline.Shards> only) implements ByNumbers {
+    record Select(
+            Column key,
+            Optional<Pipeline.Shards> only,
+            @Since(9) @Added(tag = 0) boolean takesClasses) implements ByNumbers {
         @Override
         public long size() {
             return 0;
@@ -49,7 +53,7 @@ public sealed interface ByNumbers {
     record Join(List<IndexJoin> joins) implements ByNumbers {
         @Override
         public long size() {
-            return joins.stream().mapToLong(IndexJoin::size).sum();
+            return joins.stream().mapToLong(IndexJoin::members).sum();
         }
     }
 }

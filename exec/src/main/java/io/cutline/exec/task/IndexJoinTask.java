@@ -44,6 +44,9 @@ final class IndexJoinTask extends NumbersTask {
     /** False once the steps have reached the query's LIMIT. */
     private boolean wanted = true;
 
+    /** Whether the result for some classes did not fit in a page. They cannot be divided, on this replica or any other. */
+    private boolean tooLarge;
+
     IndexJoinTask(
             ScanRequest request, OpenFragment fragment, CpuScheduler cpu, long pageBytes, BooleanSupplier abandoned) {
         super(request, fragment, cpu, pageBytes, abandoned);
@@ -69,6 +72,7 @@ final class IndexJoinTask extends NumbersTask {
                     ? Optional.empty()
                     : first.isMidway() ? readKey(first) : readRange(first, end);
             if (moved.isEmpty()
+                    && !tooLarge
                     && !goElsewhere(rest)
                     && mayWait()
                     && fragment.readiness()
@@ -125,6 +129,10 @@ final class IndexJoinTask extends NumbersTask {
                                         shard -> shard.at(shard.cursor().atBatch(to))));
             }
             held.close();
+            tooLarge = driver.classes().isPresent();
+            if (tooLarge) {
+                return Optional.empty();
+            }
             if (to - from == 1) {
                 return readKey(slice);
             }
@@ -205,7 +213,11 @@ final class IndexJoinTask extends NumbersTask {
 
     @Override
     boolean isWorthAnotherReplica(List<Readers.Position> declined) {
-        return joins.stream().anyMatch(join -> join.size() > MANY_KEYS.value())
-                || declined.stream().mapToLong(Readers.Position::documents).sum() > MANY_DOCUMENTS.value();
+        return !tooLarge
+                && (joins.stream().anyMatch(join -> join.members() > MANY_KEYS.value())
+                        || declined.stream()
+                                        .mapToLong(Readers.Position::documents)
+                                        .sum()
+                                > MANY_DOCUMENTS.value());
     }
 }

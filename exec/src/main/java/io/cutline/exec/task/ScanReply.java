@@ -5,6 +5,7 @@ import io.cutline.core.data.Batch;
 import io.cutline.core.wire.Added;
 import io.cutline.core.wire.Tag;
 import io.cutline.plan.physical.ShardCursor;
+import io.cutline.shard.numbering.ClassSelection;
 import io.cutline.shard.numbering.NumberSet;
 import io.cutline.shard.numbering.Selection;
 import java.util.List;
@@ -49,6 +50,7 @@ public sealed interface ScanReply {
 
         public static long bytesOf(Selection selection) {
             return selection.values().sizeInBytes()
+                    + selection.classes().map(ClassSelection::sizeInBytes).orElse(0L)
                     + selection.sets().stream()
                             .mapToLong(NumberSet::sizeInBytes)
                             .sum();

@@ -70,6 +70,17 @@ final class SelectTask extends NumbersTask {
         } else {
             var select = (ByNumbers.Select) asked;
             NumberScanner scanner = fragment.numberScanner(select.key());
+            if (select.takesClasses() && !shards.isEmpty()) {
+                Optional<Selection> classes = scanner.selectClasses(
+                                new ShardBatch(shards).readers(),
+                                fragment.fragment().target().shards(),
+                                account)
+                        .map(Selection::new);
+                if (classes.isPresent()) {
+                    long size = ScanReply.Rows.bytesOf(classes.get());
+                    return new Outcome(List.of(), List.of(classes.get()), size, List.of(), List.of(), 0);
+                }
+            }
             Map<Boolean, List<Readers.Position>> wanted = shards.stream()
                     .collect(Collectors.partitioningBy(shard -> select.only().stream()
                             .allMatch(only -> only.has(shard.cursor().shard()))));

@@ -46,7 +46,7 @@ final class PlainJoinIndices implements JoinIndices {
     private final Map<Origin, List<NumberSet>> lastSeen = new ConcurrentHashMap<>();
     private NumberSource source;
 
-    private record Member(Object key, int place, long tag) {}
+    private record Member(Object key, int place, Object tag) {}
 
     PlainJoinIndices(ShardStore store, BooleanSupplier declines) {
         this.store = store;
@@ -66,7 +66,9 @@ final class PlainJoinIndices implements JoinIndices {
             if (members.size() < joins.size() || declines.getAsBoolean()) {
                 return Optional.empty();
             }
-            joins.forEach(join -> lastSeen.put(join.origin(), join.sets()));
+            joins.stream()
+                    .filter(join -> join.classes().isEmpty())
+                    .forEach(join -> lastSeen.put(join.origin(), join.sets()));
             return Optional.of(new Plain(index, spec, joins, members, readers, from, to));
         };
     }
@@ -90,7 +92,22 @@ final class PlainJoinIndices implements JoinIndices {
         return Optional.of(found).filter(_ -> found.size() == origin.shards());
     }
 
+    @Override
+    public boolean takesClasses() {
+        return true;
+    }
+
     private Optional<List<Member>> membersOf(IndexJoin join) {
+        if (join.classes().isPresent()) {
+            return new PlainClasses(source, join.origin(), join.classes().get())
+                    .members()
+                    .map(members -> Lists.map(
+                            members,
+                            member -> new Member(
+                                    canonical(member.key()),
+                                    0,
+                                    join.givesPlaces() ? member.key() : (Object) (long) member.tag())));
+        }
         List<Member> members = new ArrayList<>();
         for (int at = 0; at < join.sets().size(); at++) {
             NumberSet set = join.sets().get(at);
@@ -102,10 +119,8 @@ final class PlainJoinIndices implements JoinIndices {
             int[] codes = set.codes();
             for (int i = 0; i < numbers.length; i++) {
                 int place = members.size();
-                members.add(new Member(
-                        keys.get().get(numbers[i]),
-                        place,
-                        join.givesPlaces() ? place : join.codeBases()[at] + codes[i]));
+                members.add(new Member(keys.get().get(numbers[i]), place, (long)
+                        (join.givesPlaces() ? place : join.codeBases()[at] + codes[i])));
             }
         }
         return Optional.of(members);
@@ -146,7 +161,7 @@ final class PlainJoinIndices implements JoinIndices {
             this.spec = spec;
             this.joins = joins;
             driving = members.getFirst();
-            opened = driving.subList(from, to);
+            opened = joins.getFirst().classes().isPresent() ? driving : driving.subList(from, to);
             var byKey = Lists.map(
                     members,
                     some -> some.stream()
@@ -173,13 +188,13 @@ final class PlainJoinIndices implements JoinIndices {
                 List<List<Object>> rows, IndexJoin join, Map<Object, List<Member>> byKey, int from, int to) {
             List<List<Object>> tagged = new ArrayList<>();
             for (List<Object> row : rows) {
-                List<Long> tags = byKey.getOrDefault(canonical(row.get(join.column())), List.of()).stream()
+                List<Object> tags = byKey.getOrDefault(canonical(row.get(join.column())), List.of()).stream()
                         .limit(join.match() == IndexJoin.Match.ROW_ONCE ? 1 : Long.MAX_VALUE)
                         .filter(member -> member.place >= from && member.place < to)
                         .map(Member::tag)
                         .toList();
                 boolean alone = tags.isEmpty() && join.match() == IndexJoin.Match.KEEP_UNMATCHED;
-                for (Long tag : alone ? Collections.<Long>singletonList(null) : tags) {
+                for (Object tag : alone ? Collections.singletonList(null) : tags) {
                     tagged.add(new ArrayList<>(row));
                     tagged.getLast().set(join.column(), tag);
                 }
@@ -262,7 +277,9 @@ final class PlainJoinIndices implements JoinIndices {
                     .removeIf(totals ->
                             width == 1 ? (double) totals[0] <= above : totals[1] > 0 && (double) totals[2] <= above);
             List<Vector> columns = new ArrayList<>();
-            request.groupBy().ifPresent(_ -> columns.add(Vector.of(Type.INTEGER, new ArrayList<>(groups.keySet()))));
+            request.groupBy()
+                    .ifPresent(at ->
+                            columns.add(Vector.of(typeOf(spec.output().get(at)), new ArrayList<>(groups.keySet()))));
             IntStream.range(0, width)
                     .forEach(i -> columns.add(Vector.of(
                             Type.BIGINT,
@@ -271,7 +288,9 @@ final class PlainJoinIndices implements JoinIndices {
         }
 
         private Type typeOf(int column) {
-            return joins.stream().anyMatch(join -> join.column() == column)
+            return joins.stream()
+                            .anyMatch(join -> join.column() == column
+                                    && !(join.givesPlaces() && join.classes().isPresent()))
                     ? Type.INTEGER
                     : spec.columns().get(column).type();
         }
@@ -289,6 +308,7 @@ final class PlainJoinIndices implements JoinIndices {
         public Repeats repeats() {
             Map<Object, Integer> firsts = new HashMap<>();
             List<Member> later = opened.stream()
+                    .filter(_ -> joins.getFirst().classes().isEmpty())
                     .filter(member -> member.key != null && firsts.putIfAbsent(member.key, member.place) != null)
                     .toList();
             return new Repeats(

@@ -2,12 +2,14 @@ package io.cutline.joinindex.build;
 
 import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.cpu.Effort;
+import io.cutline.joinindex.classes.ClassFollower;
 import io.cutline.joinindex.slab.KeyClasses;
 import io.cutline.joinindex.slab.KeyOrder;
 import io.cutline.joinindex.slab.LearntNumbers;
 import io.cutline.joinindex.slab.Link;
 import io.cutline.joinindex.slab.Stored;
 import io.cutline.shard.column.SharedField;
+import io.cutline.shard.join.ClassSource;
 import io.cutline.shard.join.KeyIds;
 import io.cutline.shard.join.NoRoomException;
 import io.cutline.shard.join.NumberSource;
@@ -25,6 +27,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -97,6 +100,7 @@ public final class KeyTranslator {
     private final Consumer<KeyTranslator> makeRoom;
     private final List<List<Lesson>> byShard;
     private final LinkKeeper links;
+    private final ClassFollower follower;
 
     /** Ends with the questions that are being asked, or are about to be. Null while there are none. */
     private CompletableFuture<Void> round;
@@ -125,6 +129,49 @@ public final class KeyTranslator {
                 .limit(origin.shards())
                 .toList();
         usedAtTick = workshop.tick();
+        follower = new ClassFollower(origin, new ForClasses());
+    }
+
+    private final class ForClasses implements ClassFollower.Host {
+        @Override
+        public ClassSource source() {
+            return source.get();
+        }
+
+        @Override
+        public KeyIds ids() {
+            return ids;
+        }
+
+        @Override
+        public Optional<List<LearntNumbers>> learn(List<Extent> extents) {
+            return Optional.of(notice(extents)).filter(learnt -> await(learnt, extents, true));
+        }
+
+        @Override
+        public boolean isLearningFirstKeys() {
+            return KeyTranslator.this.isLearningFirstKeys();
+        }
+
+        @Override
+        public long tick() {
+            return workshop.tick();
+        }
+
+        @Override
+        public Executor background() {
+            return work -> Thread.ofPlatform().daemon().name("classes").start(work);
+        }
+    }
+
+    /** Its lock is never taken under this one's. */
+    ClassFollower follower() {
+        return follower;
+    }
+
+    /** The classes that rows should lie by. They are another object whenever their columns have changed, or they were loaded anew. */
+    Optional<KeyClasses> classes() {
+        return follower.classes();
     }
 
     Origin origin() {
@@ -392,8 +439,13 @@ public final class KeyTranslator {
                 .max(Comparator.comparingLong(lesson -> lesson.numbers.name().epoch()));
     }
 
+    /** Whether its first keys or classes are still to come. */
+    boolean isStarting() {
+        return isLearningFirstKeys() || follower.isStarting();
+    }
+
     /** Whether it has yet to finish an epoch that no earlier one of the same shard stands in for. */
-    synchronized boolean isStarting() {
+    private synchronized boolean isLearningFirstKeys() {
         return byShard.stream()
                 .anyMatch(lessons ->
                         !lessons.isEmpty() && lessons.stream().noneMatch(lesson -> lesson.numbers.isWhole()));
@@ -402,11 +454,6 @@ public final class KeyTranslator {
     /** Whether it has had no room for some keys. It then learns no more. */
     synchronized boolean isFull() {
         return full;
-    }
-
-    /** The classes that rows should lie by. */
-    Optional<KeyClasses> classes() {
-        return Optional.empty();
     }
 
     KeyOrder order() {
@@ -472,6 +519,7 @@ public final class KeyTranslator {
 
     synchronized long heapBytes() {
         return ids.heapBytes()
+                + follower.bytes()
                 + link().homes().heapBytes()
                 + lessons().mapToLong(LearntNumbers::bytes).sum();
     }

@@ -5,6 +5,7 @@ import io.cutline.core.data.Batch;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Vector;
 import io.cutline.core.memory.ChildPool;
+import io.cutline.joinindex.slab.ClassChoice;
 import io.cutline.joinindex.slab.LearntNumbers;
 import io.cutline.shard.ProjectionMode;
 import io.cutline.shard.Scanner;
@@ -266,8 +267,12 @@ public final class Projections implements AutoCloseable {
         source = numbers;
     }
 
-    /** A join's sets, as this node has learnt them. */
-    public record Learnt(KeyTranslator learner, List<LearntNumbers> numbers) {}
+    /**
+     * A join's sets, as this node has learnt them.
+     *
+     * @param choice present if its members are given as classes
+     */
+    public record Learnt(KeyTranslator learner, List<LearntNumbers> numbers, Optional<ClassChoice> choice) {}
 
     /**
      * Asks for a join index, and learns the joins' numbers. Empty unless it is there and they are all known.
@@ -286,6 +291,9 @@ public final class Projections implements AutoCloseable {
                 .mapToObj(i ->
                         learner(keys.get(i), joins.get(i).origin(), () -> new KeyIds(keys.get(i), workshop.cache())))
                 .toList();
+        for (int i = 0; i < joins.size(); i++) {
+            joins.get(i).classes().ifPresent(all.get(i).follower()::notice);
+        }
         ProjectionDemand demand = joinIndex(indexOf(readers), all.getFirst());
         demand.ask(need, all.subList(1, all.size()), 1);
         for (int i = 0; i < joins.size(); i++) {
@@ -296,8 +304,8 @@ public final class Projections implements AutoCloseable {
                 .map(join -> join.sets().stream().map(NumberSet::extent).toList())
                 .toList();
         demand.noteNamed(all, extents);
-        List<Learnt> learnt = IntStream.range(0, joins.size())
-                .mapToObj(i -> new Learnt(all.get(i), all.get(i).notice(extents.get(i))))
+        List<List<LearntNumbers>> numbers = IntStream.range(0, joins.size())
+                .mapToObj(i -> all.get(i).notice(extents.get(i)))
                 .toList();
         if (!mode().isForced()
                 && demand.keeper
@@ -307,10 +315,19 @@ public final class Projections implements AutoCloseable {
             workshop.helper().execute(demand::schedule);
             return Optional.empty();
         }
-        return IntStream.range(0, joins.size())
-                        .allMatch(i -> all.get(i).await(learnt.get(i).numbers(), extents.get(i), mode().isForced()))
-                ? Optional.of(learnt)
-                : Optional.empty();
+        List<Learnt> learnt = new ArrayList<>();
+        for (IndexJoin join : joins) {
+            int at = learnt.size();
+            KeyTranslator learner = all.get(at);
+            Optional<ClassChoice> choice =
+                    join.classes().flatMap(set -> learner.follower().choose(set, mode().isForced()));
+            if (choice.isPresent() != join.classes().isPresent()
+                    || !learner.await(numbers.get(at), extents.get(at), mode().isForced())) {
+                return Optional.empty();
+            }
+            learnt.add(new Learnt(learner, numbers.get(at), choice));
+        }
+        return Optional.of(learnt);
     }
 
     KeyTranslator learner(SharedField field, Origin origin, Supplier<KeyIds> ids) {
@@ -384,6 +401,7 @@ public final class Projections implements AutoCloseable {
                 .flatMap(demand -> Stream.concat(Stream.of(demand.learner), demand.wanted.links().stream()))
                 .collect(Collectors.toSet());
         learners.values().removeIf(learner -> isOrphan(learner) || !learner.maintain(needed.contains(learner)));
+        learners.values().forEach(learner -> learner.follower().maintain());
         learners.values().stream()
                 .collect(Collectors.groupingBy(
                         KeyTranslator::field, Collectors.summingLong(KeyTranslator::numbersInUse)))

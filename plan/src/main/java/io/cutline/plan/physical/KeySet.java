@@ -137,12 +137,12 @@ public sealed interface KeySet {
      *
      * @param width how many columns the table then has
      */
-    record Numbered(int table, int width, long size, long bytes) implements KeySet {
+    record Numbered(int table, int width, long size, long bytes, boolean asClasses) implements KeySet {
         /** In a useful order. */
         private static final int KEYS_PER_BYTE = 8;
 
         static Numbered of(long size) {
-            return new Numbered(NumberedSide.NO_TABLE, 0, size, size / KEYS_PER_BYTE);
+            return new Numbered(NumberedSide.NO_TABLE, 0, size, size / KEYS_PER_BYTE, false);
         }
 
         @Override
@@ -153,7 +153,13 @@ public sealed interface KeySet {
 
         @Override
         public String describe(int maxTerms) {
-            return String.format(Locale.ROOT, "keys=%,d as numbers in %,d bytes, joined by a join index", size, bytes);
+            return String.format(
+                    Locale.ROOT,
+                    asClasses
+                            ? "keys=%,d (estimated) as classes in %,d bytes, joined by a join index"
+                            : "keys=%,d as numbers in %,d bytes, joined by a join index",
+                    size,
+                    bytes);
         }
     }
 

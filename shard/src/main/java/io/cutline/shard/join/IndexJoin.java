@@ -1,8 +1,12 @@
 package io.cutline.shard.join;
 
+import io.cutline.core.wire.Added;
+import io.cutline.core.wire.Since;
 import io.cutline.core.wire.Tag;
+import io.cutline.shard.numbering.ClassSet;
 import io.cutline.shard.numbering.NumberSet;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Joins a scan's rows to the <i>members</i> of some sets of numbers. Wherever the scan's output names the key column, it has the
@@ -16,10 +20,22 @@ import java.util.List;
  * @param sets by rising shard, and at most one for each. An empty one tells of its shard's numbering, which helps to lay rows out well
  * @param codeBases one for each set. A member's tag is that plus its code
  * @param givesPlaces whether its tag is its place instead
+ * @param classes if present, it has the members and their tags, and there are no sets. Such members have no places, so all of them are
+ *     joined at once, as if they were place 0. With {@code givesPlaces} the output has the key itself, and with {@link Match#MEMBER_ONCE}
+ *     the tag
  */
 public record IndexJoin(
-        int column, Origin origin, List<NumberSet> sets, int[] codeBases, boolean givesPlaces, Match match) {
+        int column,
+        Origin origin,
+        List<NumberSet> sets,
+        int[] codeBases,
+        boolean givesPlaces,
+        Match match,
+        @Since(9) @Added(tag = 0) Optional<ClassSet> classes) {
     public IndexJoin {
+        if (classes.isPresent() && !sets.isEmpty()) {
+            throw new IllegalArgumentException("members that are given as classes have no numbers");
+        }
         int last = -1;
         for (NumberSet set : sets) {
             int shard = set.extent().name().shard();
@@ -29,6 +45,15 @@ public record IndexJoin(
             }
             last = shard;
         }
+    }
+
+    public IndexJoin(
+            int column, Origin origin, List<NumberSet> sets, int[] codeBases, boolean givesPlaces, Match match) {
+        this(column, origin, sets, codeBases, givesPlaces, match, Optional.empty());
+    }
+
+    public IndexJoin(int column, Origin origin, ClassSet classes, boolean givesKeys, Match match) {
+        this(column, origin, List.of(), new int[0], givesKeys, match, Optional.of(classes));
     }
 
     public enum Match {
@@ -48,6 +73,13 @@ public record IndexJoin(
 
     /** How many places there are. */
     public int size() {
-        return Math.toIntExact(sets.stream().mapToLong(NumberSet::size).sum());
+        return classes.isPresent()
+                ? 1
+                : Math.toIntExact(sets.stream().mapToLong(NumberSet::size).sum());
+    }
+
+    /** How many members there are, or about how many if they are given as classes. */
+    public int members() {
+        return classes.map(ClassSet::expectedSize).orElseGet(this::size);
     }
 }

@@ -36,6 +36,11 @@ public interface JoinIndices {
     /** Says that these numbers exist, so that the join indices that follow the origin learn them in the background. */
     default void notice(Origin origin, List<Extent> extents) {}
 
+    /** Whether a join's members may be given as classes. */
+    default boolean takesClasses() {
+        return false;
+    }
+
     default Readiness readiness() {
         return Readiness.NONE;
     }

@@ -88,6 +88,17 @@ public final class KeyIds {
         return require(dictionary.intern(text));
     }
 
+    /** The id of each of some keys, none of which is NULL. */
+    public int[] intern(Vector keys) {
+        int[] ids = find(keys).clone();
+        for (int row = 0; row < ids.length; row++) {
+            if (ids[row] == NONE) {
+                ids[row] = dictionary != null ? intern((String) keys.get(row)) : intern(Coding.of(keys.get(row)));
+            }
+        }
+        return ids;
+    }
+
     /** The id of each key of another node. */
     public int[] intern(KeysByNumber spelling) {
         int[] lengths = spelling.lengths();

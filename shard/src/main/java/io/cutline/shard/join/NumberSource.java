@@ -9,7 +9,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Asks the {@link Numberings} of some replica of each range's shard. No call blocks, and each ends in time, with one answer for each range. */
-public interface NumberSource {
+public interface NumberSource extends ClassSource {
     /** The numbers from one up to another. An answer may stop short. */
     record Range(NumberingName name, int from, int to) {}
 

@@ -9,6 +9,7 @@ import io.cutline.shard.Shard;
 import io.cutline.shard.ShardReader;
 import io.cutline.shard.Write;
 import io.cutline.shard.column.ColumnCache;
+import io.cutline.shard.join.ClassSource;
 import io.cutline.shard.part.LiveShard;
 import io.cutline.shard.part.PartsReader;
 import io.cutline.shard.scan.PartScan;
@@ -46,6 +47,7 @@ public final class LocalNumberings implements Numberings {
     private final Map<Keyed<UUID>, SortOrderDemand> demands = new ConcurrentHashMap<>();
     private final Map<Keyed<ShardNumberings>, Renewal> renewals = new ConcurrentHashMap<>();
     private final Proposals proposals = new Proposals();
+    private final OriginClasses classes = new OriginClasses(this);
 
     private volatile long nextLineTick;
 
@@ -160,6 +162,40 @@ public final class LocalNumberings implements Numberings {
         return opened;
     }
 
+    OriginClasses classes() {
+        return classes;
+    }
+
+    /** As {@link ShardNumberings#followedSeqNo}. */
+    long followedSeqNo(PartsReader reader) {
+        ShardNumberings shard = shards.get(reader.source());
+        return shard == null ? reader.seqNo() : shard.followedSeqNo();
+    }
+
+    @Override
+    public Optional<ClassPage> classPage(Shard shard, ClassSource.Subject subject, ClassSource.PageWanted wanted) {
+        return feedOf(shard, subject).flatMap(feed -> feed.page(wanted));
+    }
+
+    @Override
+    public Optional<ClassChanges> classChanges(
+            Shard shard, ClassSource.Subject subject, ClassSource.ChangesWanted wanted, int mostWrites) {
+        return feedOf(shard, subject).flatMap(feed -> feed.changes(wanted, mostWrites));
+    }
+
+    /** A worker that follows a shard needs its numbers to be renewed, as a scan does. */
+    private Optional<ClassFeed> feedOf(Shard shard, ClassSource.Subject subject) {
+        Column key = subject.origin().key();
+        Optional<ShardNumberings> known =
+                numberingsOf(shard).filter(some -> !some.of(key).isEmpty());
+        known.ifPresent(some -> ask(some, key));
+        return known.map(some -> new ClassFeed(some, key, subject.columns()));
+    }
+
+    private Optional<ShardNumberings> numberingsOf(Shard shard) {
+        return Optional.ofNullable(shard instanceof LiveShard live ? shards.get(live) : null);
+    }
+
     @Override
     public Optional<Extent> extent(ShardReader reader, Column key) {
         ShardNumberings shard = shards.get(((PartsReader) reader).source());
@@ -224,8 +260,7 @@ public final class LocalNumberings implements Numberings {
     }
 
     private <T> Optional<T> read(Shard shard, NumberingName name, IOFunction<Numbering, Optional<T>> work) {
-        Optional<LocalEpoch> epoch = Optional.ofNullable(shard instanceof LiveShard live ? shards.get(live) : null)
-                .flatMap(known -> known.named(name));
+        Optional<LocalEpoch> epoch = numberingsOf(shard).flatMap(known -> known.named(name));
         epoch.ifPresent(some -> Effort.unstoppable(some::follow));
         return epoch.flatMap(LocalEpoch::numbering).filter(Numbering::acquire).flatMap(numbering -> {
             try {
@@ -247,6 +282,7 @@ public final class LocalNumberings implements Numberings {
     public void maintain() {
         shards.keySet().removeIf(LiveShard::isClosed);
         renewals.values().removeIf(Renewal::isIdle);
+        classes.maintain(room.tick());
         demands.values().removeIf(demand -> !demand.advance());
         for (ShardNumberings shard : shards.values()) {
             attempt(shard, shard::maintain);

@@ -13,6 +13,15 @@ public interface NumberScanner {
     Selection select(List<ShardReader> readers, MemoryAccount memory);
 
     /**
+     * The same rows of all these shards, as classes whose tags stand for the output. Empty unless the filter and the output have only
+     * columns of few values, and every shard has numbers.
+     *
+     * @param readers at least one
+     * @param shards of the index
+     */
+    Optional<ClassSelection> selectClasses(List<ShardReader> readers, int shards, MemoryAccount memory);
+
+    /**
      * Which of these numbers have a matching row, and its output columns. Empty if the shard lacks that numbering at the reader's
      * sequence number.
      *

@@ -6,6 +6,7 @@ import io.cutline.shard.ScanSpec;
 import io.cutline.shard.Shard;
 import io.cutline.shard.ShardReader;
 import io.cutline.shard.Write;
+import io.cutline.shard.join.ClassSource;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -46,6 +47,13 @@ public interface Numberings {
 
     /** As {@link #spell}, by the epoch before, and only for the sorted numbers. */
     Optional<Renumbering> renumbering(Shard shard, NumberingName name, int from, int to);
+
+    /** Answers {@link ClassSource#pages}. */
+    Optional<ClassPage> classPage(Shard shard, ClassSource.Subject subject, ClassSource.PageWanted wanted);
+
+    /** Answers {@link ClassSource#changes}, for no more than so many writes. */
+    Optional<ClassChanges> classChanges(
+            Shard shard, ClassSource.Subject subject, ClassSource.ChangesWanted wanted, int mostWrites);
 
     /** Puts an entry in a shard's log. It must not block, and may fail. */
     interface Proposer {

@@ -154,7 +154,8 @@ final class OrderedColumns {
             }
             // The floor is read after the reader was opened, so it covers every merge that the reader sees.
             long floor = Math.min(reader.seqNo(), reader.source().floorSeqNo());
-            return new Ordered(values, planes, floor, reader.seqNo());
+            boolean missedNone = old != null && old.throughSeqNo() >= floor;
+            return new Ordered(values, planes, missedNone ? old.floorSeqNo() : floor, reader.seqNo());
         }
 
         private static int[] bySlot(int[] byRow, StoredRows rows, NumberedReader reader, int firstSlot) {

@@ -57,6 +57,14 @@ final class OriginScanner implements NumberScanner {
         }
     }
 
+    @Override
+    public Optional<ClassSelection> selectClasses(List<ShardReader> readers, int shards, MemoryAccount memory) {
+        Optional<ClassSelection> selected = filter.flatMap(some -> ClassSelector.of(some, output, key))
+                .flatMap(selector -> node.classes().select(readers, shards, key, selector, memory));
+        selected.ifPresent(some -> memory.add(some.sizeInBytes()));
+        return selected;
+    }
+
     private List<Column> filtered() {
         return filter.stream()
                 .flatMap(SlotFilter::conditions)

@@ -36,6 +36,9 @@ public final class ShardNumberings implements AutoCloseable {
     private final EpochFiles files;
     private final Room room;
 
+    /** Where the shard stood at each of the last few ticks, the oldest first. */
+    private volatile long[] recentSeqNos = {-1, -1, -1};
+
     private volatile Copies copies;
     private volatile boolean cold;
     private volatile CompletableFuture<Void> nextEpoch = new CompletableFuture<>();
@@ -230,8 +233,14 @@ public final class ShardNumberings implements AutoCloseable {
         return all().stream().mapToLong(LocalEpoch::neededSeqNo).min().orElse(Long.MAX_VALUE);
     }
 
+    /** A write of two or three seconds ago. Workers ask for changes of classes once a second, so they have most likely heard of it. */
+    long followedSeqNo() {
+        return recentSeqNos[0];
+    }
+
     /** Follows, and drops what is no longer needed. About once a second. */
     void maintain() throws IOException {
+        recentSeqNos = new long[] {recentSeqNos[1], recentSeqNos[2], shard.maxSeqNo()};
         long bytes = 0;
         for (LocalEpoch copy : all()) {
             copy.follow();

@@ -53,7 +53,16 @@ final class Tail {
      * @param count how many numbers had been given
      * @param visible a bit for each slot
      */
-    record Seen(int sorted, int writes, int count, long[] visible, int[] numbers, BytesRef[] keys, long[] digests) {
+    record Seen(
+            int sorted,
+            int writes,
+            int count,
+            long[] visible,
+            int[] numbers,
+            int[] endedSlots,
+            int[] takenByWrite,
+            BytesRef[] keys,
+            long[] digests) {
         int slots() {
             return sorted + writes;
         }
@@ -64,6 +73,21 @@ final class Tail {
 
         int numberOf(int slot) {
             return slot < sorted ? slot : numbers[slot - sorted];
+        }
+
+        /** What was so after the first so many of its writes. */
+        Seen after(int earlier) {
+            long[] then = Arrays.copyOf(visible, (sorted + earlier) / Long.SIZE + 1);
+            then[then.length - 1] &= (1L << (sorted + earlier)) - 1;
+            for (int write = earlier; write < writes; write++) {
+                int ended = endedSlots[write];
+                if (ended != NONE && ended < sorted + earlier) {
+                    then[ended >>> 6] |= 1L << ended;
+                }
+            }
+            int taken = Arrays.binarySearch(takenByWrite, 0, count - sorted, earlier);
+            int given = sorted + (taken >= 0 ? taken : ~taken);
+            return new Seen(sorted, earlier, given, then, numbers, endedSlots, takenByWrite, keys, digests);
         }
     }
 
@@ -136,16 +160,9 @@ final class Tail {
     /** What is so after the first so many writes. */
     Seen after(int count) {
         if (lastSeen == null || lastSeen.writes() != count) {
-            long[] then = Arrays.copyOf(visible, (sorted + count) / Long.SIZE + 1);
-            then[then.length - 1] &= (1L << (sorted + count)) - 1;
-            for (int write = count; write < writes; write++) {
-                int ended = endedSlots[write];
-                if (ended != NONE && ended < sorted + count) {
-                    then[ended >>> 6] |= 1L << ended;
-                }
-            }
-            int taken = Arrays.binarySearch(takenByWrite, 0, later, count);
-            lastSeen = new Seen(sorted, count, sorted + (taken >= 0 ? taken : ~taken), then, numbers, keys, digests);
+            lastSeen = new Seen(
+                            sorted, writes, sorted + later, visible, numbers, endedSlots, takenByWrite, keys, digests)
+                    .after(count);
         }
         return lastSeen;
     }

@@ -54,6 +54,10 @@ final class ValueTable {
         this.sorted = sorted;
     }
 
+    static ValueTable empty(Type type) {
+        return new ValueTable(type, 1);
+    }
+
     /** The table of these rows' values. It writes each row's code. */
     static ValueTable of(StoredRows rows, Column column, int[] codes) throws IOException {
         return column.type() == Type.TEXT ? ofTexts(rows, column, codes) : ofNumbers(rows, column, codes);
@@ -111,6 +115,11 @@ final class ValueTable {
         rows.forEachValue(column, value -> into[next[0]++] = value == null ? NULL : codeOf(value));
     }
 
+    /** The code here of another table's value, which it takes in. That must not be NULL. */
+    int codeOf(ValueTable other, int code) {
+        return codeOf(type == Type.TEXT ? other.texts[code] : (Object) other.numbers[code]);
+    }
+
     private int codeOf(Object value) {
         int place = value instanceof Long number ? Arrays.binarySearch(numbers, 1, sorted, number) : -1;
         if (place >= 0) {
@@ -148,7 +157,11 @@ final class ValueTable {
         if (code == NULL || type == Type.TEXT) {
             return code == NULL ? null : texts[code];
         }
-        long number = numbers[code];
+        return boxed(type, numbers[code]);
+    }
+
+    /** The value that has this {@link Coding}. */
+    static Object boxed(Type type, long number) {
         return switch (type) {
             case DOUBLE -> Coding.toDouble(number);
             case BOOLEAN -> number != 0;

@@ -1,0 +1,254 @@
+package io.cutline.exec.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutline.core.data.Column;
+import io.cutline.core.data.FieldType;
+import io.cutline.core.data.Mapping;
+import io.cutline.core.data.Type;
+import io.cutline.core.expr.AggregateCall;
+import io.cutline.core.expr.Expr;
+import io.cutline.core.expr.Exprs;
+import io.cutline.core.expr.Op;
+import io.cutline.core.expr.SortKey;
+import io.cutline.core.memory.MemoryAccount;
+import io.cutline.exec.Execution;
+import io.cutline.exec.exchange.Branching;
+import io.cutline.plan.logical.Plan;
+import io.cutline.plan.logical.Plan.Join.Kind;
+import io.cutline.shard.ProjectionMode;
+import io.cutline.shard.ScanSpec;
+import io.cutline.shard.ShardStore;
+import io.cutline.shard.Write;
+import io.cutline.shard.join.IndexJoin;
+import io.cutline.shard.join.JoinIndices;
+import io.cutline.shard.join.JoinScanner;
+import io.cutline.shard.join.NumberSource;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.UUID;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Joins whose keys travel as classes, while their origins change. Some rows there share a key, and some have none. */
+@Timeout(120)
+class ClassJoinTest {
+    private static final int KEYS = 60;
+    private static final Mapping ORIGIN = new Mapping(List.of(
+            new Mapping.Field("key", FieldType.KEYWORD),
+            new Mapping.Field("land", FieldType.KEYWORD),
+            new Mapping.Field("grade", FieldType.INTEGER)));
+    private static final Mapping FACTS = new Mapping(List.of(
+            new Mapping.Field("seller", FieldType.KEYWORD),
+            new Mapping.Field("buyer", FieldType.KEYWORD),
+            new Mapping.Field("amount", FieldType.INTEGER)));
+    private static final Plan ALL_FACTS = new Plan.Scan("facts", columnsOf(FACTS), Expr.TRUE, List.of(0, 1, 2));
+    private static final Expr LAND = new Expr.Ref(1, Type.TEXT);
+    private static final Expr GRADE = new Expr.Ref(2, Type.INTEGER);
+
+    @TempDir
+    Path folder;
+
+    private final Random random = new Random(1);
+    private final Map<String, Map<Integer, List<Object>>> rows = new HashMap<>();
+    private TestCluster cluster;
+
+    private static List<Column> columnsOf(Mapping mapping) {
+        return mapping.fields().stream().map(Mapping.Field::column).toList();
+    }
+
+    private void start(EngineSettings settings, BiFunction<String, ShardStore, JoinIndices> indices)
+            throws IOException {
+        cluster = new TestCluster(folder, settings, ProjectionMode.ON, indices);
+        for (String index : List.of("sellers", "buyers", "facts")) {
+            cluster.create(index, index.equals("facts") ? FACTS : ORIGIN, 3, 1000);
+            rows.put(index, new HashMap<>());
+            change(index, IntStream.range(0, index.equals("facts") ? 300 : KEYS + 20));
+        }
+    }
+
+    @AfterEach
+    void stop() {
+        cluster.close();
+    }
+
+    private void change(String index, IntStream ids) throws IOException {
+        List<Write> writes = new ArrayList<>();
+        ids.forEach(id -> {
+            List<Object> row = index.equals("facts")
+                    ? Arrays.asList(skewedKey(), skewedKey(), random.nextLong(-5, 100))
+                    : Arrays.asList(
+                            orNull("k" + (random.nextInt(8) == 0 ? random.nextInt(KEYS) : id)),
+                            orNull("l" + random.nextInt(6)),
+                            orNull(random.nextLong(1, 6)));
+            rows.get(index).put(id, row);
+            writes.add(cluster.put(index, "d" + id, row));
+        });
+        cluster.write(index, writes);
+    }
+
+    private Object skewedKey() {
+        return orNull("k" + ((int) Math.pow(KEYS + 30, random.nextDouble()) - 1));
+    }
+
+    private Object orNull(Object value) {
+        return random.nextInt(25) == 0 ? null : value;
+    }
+
+    private static Expr compare(Op op, Expr column, Object value) {
+        return Exprs.compare(op, column, new Expr.Literal(column.type(), value));
+    }
+
+    private Plan some(String index) {
+        Expr land = compare(random.nextInt(4) == 0 ? Op.NE : Op.EQ, LAND, "l" + random.nextInt(7));
+        Expr grade = compare(Op.GE, GRADE, random.nextLong(1, 6));
+        Expr filter = List.of(
+                        land,
+                        grade,
+                        Exprs.call(Op.AND, Type.BOOLEAN, land, grade),
+                        Exprs.call(Op.OR, Type.BOOLEAN, land, grade))
+                .get(random.nextInt(4));
+        return new Plan.Scan(index, columnsOf(ORIGIN), filter, List.of(0, 1, 2));
+    }
+
+    private static Plan totals(Plan joined, Integer... groupBy) {
+        var sum = new AggregateCall(AggregateCall.Kind.SUM, Type.BIGINT, List.of(2), false, -1);
+        return new Plan.Aggregate(joined, List.of(groupBy), List.of(sum, Plans.COUNT));
+    }
+
+    private Plan withBuyers(Kind kind, Plan joined) {
+        return new Plan.Join(kind, joined, some("buyers"), List.of(new Plan.Join.Key(1, 0, false)), Expr.TRUE);
+    }
+
+    private Plan ofShape(int shape) {
+        Plan joined = Plans.join(shape == 0 ? Kind.SEMI : Kind.INNER, ALL_FACTS, some("sellers"));
+        return switch (shape) {
+            case 0, 1 -> totals(joined);
+            case 2 -> totals(joined, 4);
+            case 3 -> totals(joined, 5, 4);
+            case 4 -> totals(withBuyers(Kind.INNER, joined), 7);
+            case 5 -> totals(withBuyers(Kind.LEFT, joined), 4, 8);
+            default ->
+                new Plan.Sort(
+                        totals(joined, 3),
+                        List.of(new SortKey(1, true, false), new SortKey(0, true, false)),
+                        new Expr.Literal(Type.BIGINT, 0L),
+                        new Expr.Literal(Type.BIGINT, 2L));
+        };
+    }
+
+    /** Gives its analysis. */
+    private String check(Plan plan) {
+        Map<String, List<List<Object>>> data = new HashMap<>();
+        rows.forEach((index, byId) -> data.put(index, List.copyOf(byId.values())));
+        try (Execution execution = cluster.start(TestCluster.NODES.get(random.nextInt(4)), plan)) {
+            List<List<Object>> given = TestCluster.rows(execution);
+            String analysis = String.join("\n", execution.analysis());
+            assertThat(RandomPlansTest.comparable(given, plan))
+                    .as(analysis)
+                    .isEqualTo(RandomPlansTest.comparable(new Reference(data).run(plan), plan));
+            return analysis;
+        }
+    }
+
+    @ParameterizedTest(name = "plain loops {0}, fan-out {1}")
+    @CsvSource({"true, 0", "true, 2"})
+    void everyShapeGivesTheReferencesRows(boolean plain, int fanOut) throws IOException {
+        start(
+                TestCluster.SETTINGS
+                        .with(KeyNumbering.ON)
+                        .with(fanOut == 0 ? Branching.FLAT : new Branching(1, fanOut)),
+                (_, store) -> plain ? new PlainJoinIndices(store, () -> false) : store.joinIndices());
+        // So that every node has numbers for the keys that a top's second round looks up.
+        TestCluster.NODES.forEach(_ -> check(Plans.count(Plans.join(Kind.ANTI, some("sellers"), ALL_FACTS))));
+        int[] byClasses = new int[7];
+        for (int i = 0; i < 10 * byClasses.length; i++) {
+            int shape = i % byClasses.length;
+            long before = cluster.count("cutline.joins.by_classes");
+            boolean proved = !check(ofShape(shape)).contains("did not rule out");
+            byClasses[shape] += proved && cluster.count("cutline.joins.by_classes") > before ? 1 : 0;
+            change(List.of("sellers", "buyers", "facts").get(i % 3), random.ints(i % 20 == 0 ? 60 : 5, 0, KEYS + 30));
+        }
+        assertThat(IntStream.of(byClasses)).doesNotContain(0);
+        cluster.awaitIdle();
+    }
+
+    /** No row has grade 0 any more, but its class is still among those that pass. */
+    @Test
+    void aValueThatNoMemberHasCannotFailTheQuery() throws IOException {
+        start(TestCluster.SETTINGS.with(KeyNumbering.ON), (_, store) -> new PlainJoinIndices(store, () -> false));
+        rows.get("sellers").put(0, List.of("k0", "l0", 0L));
+        cluster.write(
+                "sellers",
+                List.of(cluster.put("sellers", "d0", rows.get("sellers").get(0))));
+        check(totals(
+                Plans.join(
+                        Kind.INNER,
+                        ALL_FACTS,
+                        new Plan.Scan("sellers", columnsOf(ORIGIN), compare(Op.EQ, LAND, "l1"), List.of(0, 1, 2))),
+                5));
+        change("sellers", IntStream.of(0));
+        Expr share = Exprs.call(Op.DIVIDE, Type.INTEGER, new Expr.Literal(Type.INTEGER, 60L), GRADE);
+        Plan sellers = new Plan.Project(
+                new Plan.Scan("sellers", columnsOf(ORIGIN), compare(Op.NE, LAND, "l1"), List.of(0, 1, 2)),
+                List.of(new Expr.Ref(0, Type.TEXT), share));
+
+        assertThat(check(totals(Plans.join(Kind.INNER, ALL_FACTS, sellers), 4))).contains("by a join index");
+    }
+
+    @Test
+    void aJoinWhoseClassesAreDeclinedGoesByNumbersAtTheSameCut() throws IOException {
+        start(TestCluster.SETTINGS.with(KeyNumbering.ON), (_, store) -> new OnlyNumbers(store));
+
+        assertThat(Stream.generate(() -> check(totals(Plans.join(Kind.INNER, ALL_FACTS, sellersFromGrade(2)), 4)))
+                        .limit(3))
+                .allSatisfy(analysis -> assertThat(analysis)
+                        .contains("went by numbers and not by classes", "as numbers")
+                        .doesNotContain("as classes", "went by its keys"));
+        assertThat(cluster.count("cutline.joins.by_classes")).isZero();
+        cluster.awaitIdle();
+    }
+
+    private static Plan sellersFromGrade(long least) {
+        return new Plan.Scan("sellers", columnsOf(ORIGIN), compare(Op.GE, GRADE, least), List.of(0, 1, 2));
+    }
+
+    private static final class OnlyNumbers implements JoinIndices {
+        private final JoinIndices plain;
+
+        OnlyNumbers(ShardStore store) {
+            plain = new PlainJoinIndices(store, () -> false);
+        }
+
+        @Override
+        public JoinScanner scanner(UUID index, ScanSpec spec, List<IndexJoin> joins, MemoryAccount memory) {
+            return joins.getFirst().classes().isPresent()
+                    ? (_, _, _, _) -> Optional.empty()
+                    : plain.scanner(index, spec, joins, memory);
+        }
+
+        @Override
+        public boolean takesClasses() {
+            return true;
+        }
+
+        @Override
+        public void learnFrom(NumberSource source) {
+            plain.learnFrom(source);
+        }
+    }
+}

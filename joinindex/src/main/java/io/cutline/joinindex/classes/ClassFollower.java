@@ -1,0 +1,249 @@
+package io.cutline.joinindex.classes;
+
+import io.cutline.core.cpu.CpuScheduler;
+import io.cutline.core.data.Column;
+import io.cutline.joinindex.slab.ClassChoice;
+import io.cutline.joinindex.slab.KeyClasses;
+import io.cutline.joinindex.slab.LearntNumbers;
+import io.cutline.shard.join.ClassSource;
+import io.cutline.shard.join.KeyIds;
+import io.cutline.shard.join.NoRoomException;
+import io.cutline.shard.join.Origin;
+import io.cutline.shard.numbering.ClassSet;
+import io.cutline.shard.numbering.Extent;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Follows one origin's classes, by the columns that its sets have, and says which members a set stands for. Thread-safe. */
+public final class ClassFollower {
+    private static final Logger LOG = LoggerFactory.getLogger(ClassFollower.class);
+
+    private static final Duration MOST_WAIT = Duration.ofSeconds(1);
+
+    /** The classes of so many writes take long to load, and have rows laid out by them. So their columns are not chosen by one set. */
+    private static final long MANY_WRITES = 1_000_000;
+
+    /** After so many, the replicas are taken no longer to have the changes that the table lacks. */
+    private static final int MOST_FAILED_ROUNDS = 5;
+
+    private static final int LEAST_TICKS_BETWEEN_LOADS = 2;
+    private static final int MOST_TICKS_BETWEEN_LOADS = 120;
+
+    /** What it needs of its node. */
+    public interface Host {
+        ClassSource source();
+
+        KeyIds ids();
+
+        /** Waits until it knows the keys of these numbers. Empty if it cannot learn them. */
+        Optional<List<LearntNumbers>> learn(List<Extent> extents);
+
+        /** Whether it is still learning the first keys of some shard. */
+        boolean isLearningFirstKeys();
+
+        /** In about seconds. */
+        long tick();
+
+        /** Runs work that blocks. */
+        Executor background();
+    }
+
+    private final Origin origin;
+    private final Host host;
+    private final ColumnDemand demand = new ColumnDemand();
+
+    /** Null until a table has been loaded. */
+    private volatile TablePoller current;
+
+    /** The set that came last, if any has since the last load began. A load needs its recent sequence numbers. */
+    private ClassSet newest;
+
+    /** Ends with the load that is under way. Null while there is none. */
+    private CompletableFuture<Void> loading;
+
+    private long nextLoadTick;
+    private int ticksBetweenLoads = LEAST_TICKS_BETWEEN_LOADS;
+    private boolean hasFailed;
+
+    public ClassFollower(Origin origin, Host host) {
+        this.origin = origin;
+        this.host = host;
+    }
+
+    /** Those that rows should lie by. */
+    public Optional<KeyClasses> classes() {
+        return Optional.ofNullable(current).map(TablePoller::table);
+    }
+
+    /** Whether its first classes are about to come. */
+    public synchronized boolean isStarting() {
+        return current == null
+                && !hasFailed
+                && (loading != null || (newest != null && wantedColumns().isPresent()));
+    }
+
+    /** Counts a set toward the choice of columns, and sets about being able to serve such. */
+    public synchronized void notice(ClassSet set) {
+        demand.add(set);
+        newest = newest != null && newest.history() > set.history() ? newest : set;
+        if (current != null && current.table().subject().history() == set.history()) {
+            current.noteCut(set.cutSeqNos());
+        } else if (current == null && Arrays.stream(set.cutSeqNos()).sum() < MANY_WRITES) {
+            loadIfDue();
+        }
+    }
+
+    /**
+     * The members of a set that it has noticed. It may wait briefly, without a core, to hear of changes. Empty if it lacks a column, or
+     * cannot show the classes as of the set's bases.
+     *
+     * @param patient whether to load whatever the set needs, and wait however long that takes
+     */
+    public Optional<ClassChoice> choose(ClassSet set, boolean patient) {
+        if (patient) {
+            loadFor(set);
+        }
+        TablePoller poller = current;
+        if (!serves(poller, set)) {
+            return Optional.empty();
+        }
+        try {
+            return awaitBases(poller, set, patient) ? Optional.of(poller.table().choose(set)) : Optional.empty();
+        } catch (NoRoomException _) {
+            return Optional.empty();
+        }
+    }
+
+    private static boolean serves(TablePoller poller, ClassSet set) {
+        return poller != null
+                && !poller.table().isBroken()
+                && poller.table().subject().history() == set.history()
+                && poller.table().columns().containsAll(set.classes().columns());
+    }
+
+    /** The first round may have begun before the set's cut was noted. */
+    private static boolean awaitBases(TablePoller poller, ClassSet set, boolean patient) {
+        long deadline = System.nanoTime() + MOST_WAIT.toNanos();
+        for (int round = 0; round < 2 && !poller.table().hasReached(set.baseSeqNos()); round++) {
+            poller.noteCut(set.cutSeqNos());
+            CompletableFuture<Void> polled = poller.poll();
+            long nanosLeft = deadline - System.nanoTime();
+            CpuScheduler.await(
+                    patient ? polled : polled.copy().completeOnTimeout(null, nanosLeft, TimeUnit.NANOSECONDS));
+        }
+        return poller.table().hasReached(set.baseSeqNos());
+    }
+
+    /** The first load may be another set's. */
+    private void loadFor(ClassSet set) {
+        for (int load = 0; load < 2; load++) {
+            beginLoadFor(set).ifPresent(CpuScheduler::await);
+        }
+    }
+
+    private synchronized Optional<CompletableFuture<Void>> beginLoadFor(ClassSet set) {
+        List<Column> needed = set.classes().columns();
+        if ((serves(current, set) && current.failedRounds() == 0) || (loading == null && !demand.fit(needed))) {
+            return Optional.empty();
+        }
+        if (loading != null) {
+            return Optional.of(loading);
+        }
+        List<Column> next = demand.after(currentColumns());
+        return Optional.of(beginLoad(set, next.containsAll(needed) ? next : demand.extended(needed)));
+    }
+
+    private List<Column> currentColumns() {
+        return current == null ? List.of() : current.table().columns();
+    }
+
+    /** About once a second. */
+    public synchronized void maintain() {
+        demand.advance();
+        if (current != null && current.table().isBroken()) {
+            current = null;
+            noteFailure();
+        }
+        if (current != null) {
+            current.maintain();
+        }
+        if (!host.isLearningFirstKeys()) {
+            loadIfDue();
+        }
+    }
+
+    private void loadIfDue() {
+        if (loading == null && newest != null && host.tick() >= nextLoadTick) {
+            wantedColumns().ifPresent(columns -> {
+                var _ = beginLoad(newest, columns);
+            });
+        }
+    }
+
+    /** Empty if the table is as good as a new one would be. */
+    private Optional<List<Column>> wantedColumns() {
+        List<Column> columns = demand.after(currentColumns());
+        boolean isGood = current != null
+                && columns.equals(currentColumns())
+                && current.table().subject().history() >= newest.history()
+                && current.failedRounds() < MOST_FAILED_ROUNDS;
+        return isGood || !demand.isServedBy(columns) ? Optional.empty() : Optional.of(columns);
+    }
+
+    private CompletableFuture<Void> beginLoad(ClassSet set, List<Column> columns) {
+        CompletableFuture<Void> begun = new CompletableFuture<>();
+        loading = begun;
+        newest = null;
+        var subject = new ClassSource.Subject(origin, set.history(), columns);
+        host.background().execute(() -> load(subject, set.baseSeqNos(), begun));
+        return begun;
+    }
+
+    private void load(ClassSource.Subject subject, long[] seqNos, CompletableFuture<Void> ended) {
+        Optional<ClassTable> table = Optional.empty();
+        try {
+            table = new TableLoad(subject, host).run(seqNos);
+        } catch (NoRoomException _) {
+            LOG.debug("There is no room for the classes of {}", subject);
+        } catch (RuntimeException e) {
+            LOG.warn("Could not load the classes of {}", subject, e);
+        } finally {
+            finishLoad(table);
+            ended.complete(null);
+        }
+    }
+
+    private synchronized void finishLoad(Optional<ClassTable> table) {
+        loading = null;
+        if (table.isEmpty()) {
+            demand.forgetBeyond(currentColumns());
+            noteFailure();
+            return;
+        }
+        current = new TablePoller(table.get(), host);
+        ticksBetweenLoads = LEAST_TICKS_BETWEEN_LOADS;
+        nextLoadTick = host.tick() + ticksBetweenLoads;
+        if (newest != null && newest.history() == table.get().subject().history()) {
+            current.noteCut(newest.cutSeqNos());
+        }
+    }
+
+    private void noteFailure() {
+        hasFailed = true;
+        nextLoadTick = host.tick() + ticksBetweenLoads;
+        ticksBetweenLoads = Math.min(MOST_TICKS_BETWEEN_LOADS, 2 * ticksBetweenLoads);
+    }
+
+    /** What it takes of the heap. */
+    public long bytes() {
+        TablePoller poller = current;
+        return poller == null ? 0 : poller.table().bytes();
+    }
+}

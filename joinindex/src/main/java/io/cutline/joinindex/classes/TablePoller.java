@@ -1,0 +1,137 @@
+package io.cutline.joinindex.classes;
+
+import io.cutline.core.knob.Knob;
+import io.cutline.shard.join.ClassSource.ChangesWanted;
+import io.cutline.shard.join.NoRoomException;
+import io.cutline.shard.numbering.ClassChanges;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps one {@link ClassTable} up with its origin, in rounds of one question to each set of replicas. Thread-safe. */
+final class TablePoller {
+    private static final Logger LOG = LoggerFactory.getLogger(TablePoller.class);
+
+    /** The log serves cuts of up to this age, and layouts that are as far behind. */
+    private static final int TICKS_OF_LOG = 600;
+
+    private static final Knob MOST_LOGGED = new Knob("table_poller.most_logged", 1 << 22, 16);
+
+    /** Without joins it asks this seldom, which is soon enough for the replicas still to have the changes. */
+    private static final int TICKS_BETWEEN_IDLE_ROUNDS = 10;
+
+    private final ClassTable table;
+    private final ClassFollower.Host host;
+
+    /** By shard, the latest sequence number that a cut is known to have. */
+    private final long[] inCuts;
+
+    /** Ends with the round that is under way. Null while there is none. */
+    private CompletableFuture<Void> round;
+
+    private long askedAtTick;
+    private long joinedAtTick;
+
+    /** How many rounds in a row have had no answer for some shard. */
+    private volatile int failedRounds;
+
+    TablePoller(ClassTable table, ClassFollower.Host host) {
+        this.table = table;
+        this.host = host;
+        inCuts = new long[table.subject().origin().shards()];
+        for (int shard = 0; shard < inCuts.length; shard++) {
+            inCuts[shard] = table.seqNoOf(shard);
+        }
+        askedAtTick = host.tick();
+        joinedAtTick = askedAtTick;
+    }
+
+    ClassTable table() {
+        return table;
+    }
+
+    int failedRounds() {
+        return failedRounds;
+    }
+
+    synchronized void noteCut(long[] seqNos) {
+        joinedAtTick = host.tick();
+        for (int shard = 0; shard < inCuts.length; shard++) {
+            inCuts[shard] = Math.max(inCuts[shard], seqNos[shard]);
+        }
+    }
+
+    /** About once a second. */
+    synchronized void maintain() {
+        boolean idle = host.tick() - Math.max(askedAtTick, joinedAtTick) >= TICKS_BETWEEN_IDLE_ROUNDS;
+        if (idle || !table.hasReached(inCuts)) {
+            var _ = poll(idle);
+        }
+    }
+
+    /** Ends with the round that is under way, or with a new one. That may fall short of the cuts that have been noted. */
+    CompletableFuture<Void> poll() {
+        return poll(false);
+    }
+
+    private synchronized CompletableFuture<Void> poll(boolean everyShard) {
+        if (round != null) {
+            return round;
+        }
+        List<ChangesWanted> wanted = new ArrayList<>();
+        for (int shard = 0; shard < inCuts.length; shard++) {
+            if (everyShard || table.seqNoOf(shard) < inCuts[shard]) {
+                wanted.add(new ChangesWanted(shard, table.seqNoOf(shard), inCuts[shard]));
+            }
+        }
+        askedAtTick = host.tick();
+        CompletableFuture<Void> begun = new CompletableFuture<>();
+        round = begun;
+        host.background().execute(() -> run(wanted, begun));
+        return begun;
+    }
+
+    private void run(List<ChangesWanted> wanted, CompletableFuture<Void> ended) {
+        boolean whole = false;
+        try {
+            whole = !table.isBroken() && askUntilReached(wanted);
+        } catch (NoRoomException _) {
+            LOG.debug("The classes of {} have outgrown their room", table.subject());
+        } catch (RuntimeException e) {
+            LOG.warn("Could not follow the classes of {}", table.subject(), e);
+            assert !table.isBroken() : e;
+        } finally {
+            synchronized (this) {
+                failedRounds = whole ? 0 : failedRounds + 1;
+                round = null;
+            }
+            ended.complete(null);
+        }
+    }
+
+    /** False if it made no headway with some shard. */
+    private boolean askUntilReached(List<ChangesWanted> first) {
+        boolean whole = true;
+        for (List<ChangesWanted> wanted = first; !wanted.isEmpty(); ) {
+            List<Optional<ClassChanges>> answers =
+                    host.source().changes(table.subject(), wanted).join();
+            List<ChangesWanted> rest = new ArrayList<>();
+            for (int i = 0; i < wanted.size(); i++) {
+                ChangesWanted asked = wanted.get(i);
+                answers.get(i).ifPresent(changes -> table.add(asked.shard(), changes));
+                long reached = table.seqNoOf(asked.shard());
+                if (reached < asked.throughSeqNo() && reached > asked.afterSeqNo()) {
+                    rest.add(new ChangesWanted(asked.shard(), reached, asked.throughSeqNo()));
+                } else {
+                    whole &= answers.get(i).isPresent() && reached >= asked.throughSeqNo();
+                }
+            }
+            table.settle(host.tick(), host.tick() - TICKS_OF_LOG, MOST_LOGGED.value());
+            wanted = rest;
+        }
+        return whole;
+    }
+}

@@ -1,0 +1,191 @@
+package io.cutline.shard.numbering;
+
+import io.cutline.core.data.Column;
+import io.cutline.core.data.VectorBuilder;
+import io.cutline.shard.numbering.OrderedColumns.Ordered;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.apache.lucene.internal.hppc.IntArrayList;
+import org.apache.lucene.internal.hppc.IntIntHashMap;
+import org.apache.lucene.util.BytesRef;
+
+/**
+ * The numbers of some shards whose rows differ between each shard's base and one cut. All queries at that cut share it, so none of them
+ * has to look at a shard. Thread-safe.
+ */
+final class RecentChanges {
+    /**
+     * One column of the changed numbers' rows, with 0 where there is no row.
+     *
+     * @param size the shards had no value, at their bases or at the cut, whose code is not below this
+     */
+    record Coded(SharedValues values, int size, int[] before, int[] after) {}
+
+    /** @param end of its numbers among those of all the shards */
+    private record OfShard(Numbering numbering, Tail.Seen seen, int end) {}
+
+    private final List<OfShard> shards = new ArrayList<>();
+    private final int[] shardNumbers;
+    private final long[] baseSeqNos;
+
+    // By changed number: the slots of its rows, if any, and its key once that has been read.
+    private final int[] before;
+    private final int[] after;
+    private final BytesRef[] keys;
+
+    private final Map<Column, Optional<Coded>> columns = new ConcurrentHashMap<>();
+
+    /** @param baseSeqNos one for each reader, within its epoch and no later than it */
+    RecentChanges(List<NumberedReader> readers, long[] baseSeqNos) {
+        this.baseSeqNos = baseSeqNos;
+        shardNumbers =
+                readers.stream().mapToInt(reader -> reader.reader().shard()).toArray();
+        IntArrayList oldSlots = new IntArrayList();
+        IntArrayList newSlots = new IntArrayList();
+        for (NumberedReader reader : readers) {
+            long writes = baseSeqNos[shards.size()] - reader.numbering().epoch().seqNo();
+            list(reader.seen(), Math.toIntExact(writes), oldSlots, newSlots);
+            shards.add(new OfShard(reader.numbering(), reader.seen(), oldSlots.size()));
+        }
+        before = oldSlots.toArray();
+        after = newSlots.toArray();
+        keys = new BytesRef[before.length];
+    }
+
+    /** A row that ended and the one that took its number make one change. */
+    private static void list(Tail.Seen seen, int baseWrites, IntArrayList oldSlots, IntArrayList newSlots) {
+        IntIntHashMap changeOfNumber = new IntIntHashMap(seen.writes() - baseWrites);
+        for (int write = baseWrites; write < seen.writes(); write++) {
+            int ended = seen.endedSlots()[write];
+            if (ended != Tail.NONE && ended < seen.sorted() + baseWrites) {
+                changeOfNumber.put(seen.numberOf(ended), oldSlots.size());
+                oldSlots.add(ended);
+                newSlots.add(Tail.NONE);
+            }
+            int added = seen.sorted() + write;
+            if (seen.isVisible(added)) {
+                int change = changeOfNumber.getOrDefault(seen.numberOf(added), oldSlots.size());
+                if (change == oldSlots.size()) {
+                    oldSlots.add(Tail.NONE);
+                    newSlots.add(Tail.NONE);
+                }
+                newSlots.set(change, added);
+            }
+        }
+    }
+
+    int[] shardNumbers() {
+        return shardNumbers;
+    }
+
+    long[] baseSeqNos() {
+        return baseSeqNos;
+    }
+
+    NumberingName nameAt(int position) {
+        return shards.get(position).numbering().name();
+    }
+
+    /** What {@code make} gave for the column when it was first asked for. */
+    Optional<Coded> column(Column column, Supplier<Optional<Coded>> make) {
+        Optional<Coded> known = columns.getOrDefault(column, Optional.empty());
+        if (known.isEmpty() && !columns.containsKey(column)) {
+            known = make.get();
+            columns.put(column, known);
+        }
+        return known;
+    }
+
+    /**
+     * Reads a column. Empty if some shard lacks it as far back as its base.
+     *
+     * @param ordered gives it for the shard at a position
+     */
+    Optional<Coded> read(SharedValues values, Function<Integer, Optional<Ordered>> ordered) {
+        int[] oldCodes = new int[before.length];
+        int[] newCodes = new int[before.length];
+        for (int position = 0, change = 0; position < shards.size(); position++) {
+            Ordered own = ordered.apply(position).orElse(null);
+            if (own == null || own.floorSeqNo() > baseSeqNos[position]) {
+                return Optional.empty();
+            }
+            int[] shared = values.takeIn(own.values());
+            for (; change < shards.get(position).end(); change++) {
+                oldCodes[change] =
+                        before[change] == Tail.NONE ? 0 : shared[own.planes().get(before[change])];
+                newCodes[change] =
+                        after[change] == Tail.NONE ? 0 : shared[own.planes().get(after[change])];
+            }
+        }
+        return Optional.of(new Coded(values, values.size(), oldCodes, newCodes));
+    }
+
+    /**
+     * The members that some classes have gained and lost. Empty if an epoch has been dropped, and its keys with it.
+     *
+     * @param axes the columns of the tagger's axes
+     */
+    Optional<ChangedKeys> changedKeys(ClassTagger tagger, List<Coded> axes, Column key) {
+        int[][] oldCodes = axes.stream().map(Coded::before).toArray(int[][]::new);
+        int[][] newCodes = axes.stream().map(Coded::after).toArray(int[][]::new);
+        VectorBuilder changed = new VectorBuilder(key.type(), 16);
+        IntArrayList tags = new IntArrayList();
+        for (int change = 0; change < before.length; change++) {
+            int lost = before[change] == Tail.NONE ? PassingClasses.NO_TAG : tagger.tagOf(oldCodes, change);
+            int gained = after[change] == Tail.NONE ? PassingClasses.NO_TAG : tagger.tagOf(newCodes, change);
+            if (lost == gained) {
+                continue;
+            }
+            BytesRef spelled = keyOf(change);
+            if (spelled == null) {
+                return Optional.empty();
+            }
+            if (lost != PassingClasses.NO_TAG && spelled.length != KeysByNumber.NULL) {
+                KeysByNumber.add(key.type(), spelled.bytes, spelled.offset, spelled.length, changed);
+                tags.add(~lost);
+            }
+            if (gained != PassingClasses.NO_TAG && spelled.length != KeysByNumber.NULL) {
+                KeysByNumber.add(key.type(), spelled.bytes, spelled.offset, spelled.length, changed);
+                tags.add(gained);
+            }
+        }
+        return Optional.of(new ChangedKeys(changed.build(), tags.toArray()));
+    }
+
+    /** Null if its epoch has been dropped. A NULL key has that for its length. */
+    private synchronized BytesRef keyOf(int change) {
+        if (keys[change] != null) {
+            return keys[change];
+        }
+        OfShard shard = shardOf(change);
+        if (!shard.numbering().acquire()) {
+            return null;
+        }
+        try {
+            int number = shard.seen().numberOf(before[change] == Tail.NONE ? after[change] : before[change]);
+            BytesRef key = shard.numbering().keys(shard.seen()).at(number);
+            keys[change] = key == null ? new BytesRef() : BytesRef.deepCopyOf(key);
+            keys[change].length = key == null ? KeysByNumber.NULL : key.length;
+            return keys[change];
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        } finally {
+            shard.numbering().release();
+        }
+    }
+
+    private OfShard shardOf(int change) {
+        int position = 0;
+        while (shards.get(position).end() <= change) {
+            position++;
+        }
+        return shards.get(position);
+    }
+}
