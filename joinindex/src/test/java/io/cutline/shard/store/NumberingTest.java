@@ -521,6 +521,8 @@ class NumberingTest {
 
         apply(3500, i -> document("d" + 7 * i, "k" + 7 * i % 3, i % 4));
         assertThat(bytesOf(n(Op.EQ, 1))).isGreaterThan(1000);
+        assertThat(scanFor(100, Column.ID, n(Op.EQ, 1))).isEmpty();
+        apply(9000, i -> document("d" + 3 * i, "k0", i % 4));
         assertThat(scanFor(100, Column.ID, n(Op.EQ, 1)))
                 .containsExactly(new Write.Renumber(Column.ID, List.of(BY_N), 1));
         assertThat(bytesOf(n(Op.EQ, 1))).isLessThan(10);
@@ -531,6 +533,18 @@ class NumberingTest {
     }
 
     @Test
+    void filtersThatTakeTurnsDoNotHaveAShardSortedAgainAndAgain() throws IOException {
+        apply(30_000, i -> document("d" + i, "k" + i % 10_007, 7919L * i % 10_009));
+        Expr byKey = Exprs.compare(Op.GE, new Expr.Ref(1, Type.TEXT), new Expr.Literal(Type.TEXT, "k7"));
+        int epochs = 0;
+        for (int turn = 0; turn < 4; turn++) {
+            epochs += scanFor(100 << turn, Column.ID, turn % 2 == 0 ? n(Op.GE, 7000) : byKey)
+                    .size();
+        }
+        assertThat(epochs).isEqualTo(2);
+    }
+
+    @Test
     void aShardIsRenewedOnlyWhenThoseBeforeItHaveHadTheirTime() throws IOException {
         copy.close();
         var thousandth = new ShardStore.Settings(OneShard.INDEX, 0, 1000, 1000);
@@ -538,7 +552,7 @@ class NumberingTest {
         apply(15_000, i -> document("d" + i, "k", i % 4));
         assertThat(scanFor(40, Column.ID, n(Op.EQ, 1))).hasSize(1);
 
-        apply(3000, i -> document("d" + i, "k", i % 3));
+        apply(9500, i -> document("d" + i, "k", i % 3));
         assertThat(scanFor(30, Column.ID, n(Op.EQ, 1))).isEmpty();
         copy.pass(100);
         assertThat(proposals).isEmpty();

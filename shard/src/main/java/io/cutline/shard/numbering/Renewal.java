@@ -24,15 +24,21 @@ final class Renewal {
 
     private static final int SCANS_OF_LARGE = 2;
 
-    /** An order is renewed after writes to between this share of the rows and half as much again, which differs among shards. */
-    private static final double LEAST_DRIFT = 0.04;
+    /**
+     * An epoch is renewed after writes to between this share of the rows and half as much again, which differs among shards. That only
+     * keeps its tail short: neither sets of classes nor workers' layouts depend on the numbers' order.
+     */
+    private static final double LEAST_DRIFT = 0.14;
 
-    private static final int LEAST_WRITES = 1024;
+    private static final int LEAST_WRITES = 4096;
+
+    /** An epoch that changed the order keeps it for so long, or until it has drifted. Otherwise replicas would follow every turn of a mix. */
+    private static final int TICKS_OF_A_NEW_ORDER = 1800;
 
     /** A replica keeps two epochs, so the third must wait until every node has left the first. */
     private static final int LEAST_TICKS = 3 * ShardNumberings.TICKS_OF_NOTICE;
 
-    /** Every node that has rows by those numbers must rewrite them, so an index renews only about this many a second. */
+    /** Every worker must learn those numbers, so an index renews only about this many a second. */
     private static final int RENEWED_ROWS_PER_TICK = 300_000;
 
     /** First numbers that take longer are held up by something, such as a group without a leader. */
@@ -152,10 +158,7 @@ final class Renewal {
         LocalEpoch newest = epochs.getLast();
         Epoch epoch = newest.epoch();
         boolean lost = newest.isDropped() && scans.get() >= scansToRepay();
-        boolean settled = newest.ready()
-                .filter(ready -> room.tick() - ready.sinceTick() >= LEAST_TICKS)
-                .isPresent();
-        if (!lost && !settled) {
+        if (!lost && !hasBeenReady(newest, LEAST_TICKS)) {
             return Optional.empty();
         }
         if (lost) {
@@ -163,7 +166,10 @@ final class Renewal {
         }
         ticksAfterLoss = lost ? 2 * ticksAfterLoss : LEAST_TICKS;
         boolean due = lost || reader.seqNo() - epoch.seqNo() >= writesAllowed(epoch);
-        List<Column> order = demand.orderAfter(epoch.order(), due, reader);
+        boolean keepsOrder = !due
+                && !epochs.getFirst().epoch().order().equals(epoch.order())
+                && !hasBeenReady(newest, TICKS_OF_A_NEW_ORDER);
+        List<Column> order = keepsOrder ? epoch.order() : demand.orderAfter(epoch.order(), due, reader);
         if (!due && order.equals(epoch.order())) {
             wornEpoch = 0;
             return Optional.empty();
@@ -171,6 +177,12 @@ final class Renewal {
         return lost || hasItsTurn(epoch, reader)
                 ? Optional.of(new Write.Renumber(key, order, epoch.number()))
                 : Optional.empty();
+    }
+
+    private boolean hasBeenReady(LocalEpoch epoch, int ticks) {
+        return epoch.ready()
+                .filter(ready -> room.tick() - ready.sinceTick() >= ticks)
+                .isPresent();
     }
 
     /**
@@ -186,7 +198,7 @@ final class Renewal {
         boolean isHeard = room.tick() - askedAtTick <= ShardNumberings.TICKS_OF_NOTICE;
         long rows = shard.shard().count();
         return (isHeard && wornTicks++ >= shard.shard().settings().shard() * rows / RENEWED_ROWS_PER_TICK)
-                || reader.seqNo() - epoch.seqNo() >= Numbering.mostWrites(rows) / 2;
+                || reader.seqNo() - epoch.seqNo() >= Numbering.mostWrites(rows) / 4 * 3;
     }
 
     private long scansToRepay() {
