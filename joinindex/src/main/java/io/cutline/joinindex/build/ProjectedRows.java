@@ -1,5 +1,6 @@
 package io.cutline.joinindex.build;
 
+import java.util.function.Consumer;
 import io.cutline.joinindex.slab.Homes;
 import io.cutline.joinindex.slab.Sight;
 import io.cutline.joinindex.slab.Slabs;
@@ -19,6 +20,7 @@ import java.util.Optional;
  * @param members the member for each of those, in turn
  * @param others the rest of the readers
  * @param columns how it holds each field that the scan needs
+ * @param askRanked is told of a field by whose sums only the largest keys are wanted, or of none if that is by their rows
  */
 public record ProjectedRows(
         Slabs.Held slabs,
@@ -26,8 +28,7 @@ public record ProjectedRows(
         List<Integer> members,
         List<ShardReader> others,
         Map<SharedField, Stored> columns,
-        KeyIds ids)
-        implements AutoCloseable {
+        KeyIds ids, Consumer<Optional<SharedField>> askRanked) implements AutoCloseable {
     /** Says what a scan wants of a projection. It is called once that has the readers' writes, and again if homes have moved meanwhile. Empty declines. */
     public interface Search {
         Optional<Sought> in(Homes homes, KeyIds ids);

@@ -314,7 +314,7 @@ final class ProjectionDemand {
             force(readers);
         }
         followAhead();
-        Optional<ProjectedRows> found = keeper.projection().flatMap(kept -> kept.read(readers, fields, search));
+        Optional<ProjectedRows> found = keeper.projection().flatMap(kept -> kept.read(readers, fields, search, wanted));
         if (found.isPresent() && large) {
             served.incrementAndGet();
             key.servedAt(workshop.tick());

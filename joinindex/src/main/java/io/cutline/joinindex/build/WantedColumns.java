@@ -1,5 +1,6 @@
 package io.cutline.joinindex.build;
 
+import java.util.Optional;
 import io.cutline.joinindex.slab.Aids;
 import io.cutline.joinindex.slab.Stored;
 import io.cutline.shard.column.ColumnCache;
@@ -28,6 +29,7 @@ final class WantedColumns {
     // The tick at which each was last asked for.
     private final Map<SharedField, Long> read = new ConcurrentHashMap<>();
     private final Map<SharedField, Long> filtered = new ConcurrentHashMap<>();
+    private final Map<Optional<SharedField>, Long> ranked = new ConcurrentHashMap<>();
     private final Map<KeyTranslator, Long> linked = new ConcurrentHashMap<>();
 
     /** Those that were too wide, each with the tick at which that was found. */
@@ -48,7 +50,12 @@ final class WantedColumns {
         note(linked, links, now);
     }
 
-    /** As {@link #ask}, for another node's scans. They count as too long ago to be told back. */
+    /** Says that a scan wants only the keys with the largest sums of a field or, without one, with the most rows. */
+ void askRanked(Optional<SharedField> field) {
+ note(ranked, List.of(field), cache.tick());
+}
+
+/** As {@link #ask}, for another node's scans. They count as too long ago to be told back. */
     void adopt(Collection<SharedField> fields, Collection<SharedField> compared, Collection<KeyTranslator> links) {
         long then = cache.tick() - TICKS_TOLD;
         fields.forEach(field -> read.merge(field, then, Math::max));
@@ -87,6 +94,7 @@ final class WantedColumns {
         refused.values().removeIf(tick -> cache.tick() - tick > TICKS_REFUSED);
         uncoded.removeIf(column -> !column.equals(Stored.of(column.field())) || !read.containsKey(column.field()));
         filtered.values().removeIf(idle);
+ ranked.values().removeIf(idle);
         linked.values().removeIf(idle);
         return read.values().removeIf(idle);
     }
@@ -122,8 +130,8 @@ final class WantedColumns {
     Aids aids() {
         return new Aids(
                 filtered.keySet().stream().map(Stored::of).collect(Collectors.toSet()),
-                linked.keySet().stream()
-                        .flatMap(learner -> learner.filledLink().stream())
+                ranked.keySet().stream().map(field -> field.map(Stored::of)).collect(Collectors.toSet()),
+ linked.keySet().stream().flatMap(learner -> learner.filledLink().stream())
                         .collect(Collectors.toSet()));
     }
 

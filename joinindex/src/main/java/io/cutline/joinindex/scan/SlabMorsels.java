@@ -104,10 +104,13 @@ final class SlabMorsels implements Morsels {
 
     @Override
     public Optional<Totaller> totaller(Totaller.Request request, MemoryAccount memory) {
-        boolean groups = request.groupBy().isPresent();
-        int by = groups ? query.tags().get(request.groupBy().getAsInt()) : SlabTotaller.NO_JOIN;
+        int by = request.groupBy().isPresent() ? query.tags().get(request.groupBy().getAsInt()) : SlabQuery.KEY;
+        SlabTotaller.Grouping grouping = request.groupBy().isEmpty()
+                ? SlabTotaller.Grouping.NONE
+                : by == SlabQuery.KEY ? SlabTotaller.Grouping.KEY : by == 0 && query.givesPlaces() ? SlabTotaller.Grouping.PLACE : SlabTotaller.Grouping.TAG;
         if (query.oneRowEach()
-                || (groups && by < 0)
+                || by == SlabQuery.STORED
+                || (grouping == SlabTotaller.Grouping.KEY && !(join.givesPlaces() && join.classes().isPresent()))
                 || request.summed().stream().anyMatch(column -> query.tags().get(column) != SlabQuery.STORED)) {
             return Optional.empty();
         }
@@ -115,12 +118,7 @@ final class SlabMorsels implements Morsels {
                 .map(column -> projected.columns().get(query.output().get(column)))
                 .toList();
         return Optional.of(new SlabTotaller(
-                scans.apply(Optional.empty(), memory),
-                morsels,
-                new Tally(summed, memory),
-                summed.size(),
-                by,
-                by == 0 && query.givesPlaces()));
+                scans.apply(Optional.empty(), memory), morsels, projected, summed, grouping, by, memory));
     }
 
     @Override

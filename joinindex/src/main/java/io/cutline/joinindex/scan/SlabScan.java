@@ -80,7 +80,12 @@ final class SlabScan {
         return probe.visited();
     }
 
-    /** As {@link FurtherJoins#tags}. */
+    /** Whether it may give a row more than once for one member. */
+ boolean hasFurtherJoins() {
+ return !further.isEmpty();
+}
+
+/** As {@link FurtherJoins#tags}. */
     int[] furtherTags(int join) {
         return further.tags(join);
     }
@@ -163,8 +168,7 @@ final class SlabScan {
 
     /** The same members, of which those that have a matching row are left out. */
     Wanted leaveOutMatched(Work work) {
-        Wanted wanted = work.wanted.fresh();
-        Runnable settleRepeats = wanted.leaveOutRepeats();
+        Wanted wanted = work.wanted.union();
         Matches joined = further.into((_, rows, handles, count) -> {
             wanted.keepFirsts(rows, handles, count);
             return true;
@@ -178,8 +182,7 @@ final class SlabScan {
                 findInRun(run, Probe.Detail.UNTIL_KEPT, joined);
             }
         }
-        settleRepeats.run();
-        return wanted;
+        return work.wanted.lessThoseOf(wanted);
     }
 
     /** For a scan that gives all rows. */

@@ -1,5 +1,13 @@
 package io.cutline.joinindex.scan;
 
+import io.cutline.core.memory.MemoryAccount;
+import io.cutline.joinindex.slab.Stored;
+import io.cutline.joinindex.build.ProjectedRows;
+import org.apache.lucene.internal.hppc.IntArrayList;
+import io.cutline.shard.column.Dictionary;
+import io.cutline.core.data.ObjectVector;
+import io.cutline.core.data.CodedText;
+import io.cutline.core.data.Vector;
 import io.cutline.core.data.Batch;
 import io.cutline.core.data.Type;
 import io.cutline.core.data.VectorBuilder;
@@ -15,11 +23,17 @@ import java.util.Optional;
 import java.util.function.IntUnaryOperator;
 
 /**
- * Totals the rows of slabs by one join's tag. A group's number is its tag plus one, which leaves 0 for NULL. The driving join's places are
- * too many for that, so there it is the member's rank among those that are wanted of one slab.
+ * Totals the rows of slabs by one join's tag, or by the driving join's members. A tag's group is that plus one, which leaves 0 for NULL.
+ * Members are too many for that, so a member's is its rank among those that are wanted of one slab.
  */
 final class SlabTotaller implements Totaller, SlabScan.Matches {
-    static final int NO_JOIN = -1;
+    enum Grouping {
+        NONE,
+        TAG,
+        PLACE,
+        /** All the members of one key together. They are sought at one slot. */
+        KEY
+    }
 
     /** More groups would not stay in the CPU's cache. */
     private static final int MOST_TAGS = 1 << 15;
@@ -27,21 +41,27 @@ final class SlabTotaller implements Totaller, SlabScan.Matches {
     private final SlabScan scan;
     private final List<List<SlabScan.Work>> morsels;
     private final Tally tally;
-    private final int columns;
+    private final ProjectedRows projected;
+ private final List<Stored> summed;
+ private final Grouping grouping;
+ private final int columns;
     private final int join;
     private final boolean byMember;
     private final int[] groups = new int[Scan.RUN_ROWS];
     private Wanted.Ranks ranks;
 
-    /** @param join the one by whose tags it groups, or {@link #NO_JOIN} */
+    /** @param join the one by whose tags it groups, if it does */
     SlabTotaller(
-            SlabScan scan, List<List<SlabScan.Work>> morsels, Tally tally, int columns, int join, boolean byMember) {
+            SlabScan scan, List<List<SlabScan.Work>> morsels, ProjectedRows projected, List<Stored> summed, Grouping grouping, int join, MemoryAccount memory) {
         this.scan = scan;
         this.morsels = morsels;
-        this.tally = tally;
-        this.columns = columns;
+        this.projected = projected;
+        this.summed = summed;
+        this.grouping = grouping;
         this.join = join;
-        this.byMember = byMember;
+        tally = new Tally(summed, memory);
+        columns = summed.size();
+        byMember = grouping == Grouping.PLACE || grouping == Grouping.KEY;
         tally.makeRoom(1);
     }
 
@@ -51,14 +71,9 @@ final class SlabTotaller implements Totaller, SlabScan.Matches {
         try {
             for (SlabScan.Work work : morsels.get(morsel)) {
                 if (byMember) {
-                    ranks = work.wanted().ranks();
-                    tally.makeRoom(ranks.count());
-                }
-                if (!scan.find(work, byMember ? Probe.Detail.MEMBERS : Probe.Detail.CODES, this)) {
+                    totalMembers(work, totals);
+                } else if (!scan.find(work, Probe.Detail.CODES, this)) {
                     return Optional.empty();
-                }
-                if (byMember) {
-                    totals.drain(ranks::nextPlace);
                 }
             }
         } catch (ArithmeticException _) {
@@ -66,6 +81,26 @@ final class SlabTotaller implements Totaller, SlabScan.Matches {
         }
         totals.drain(group -> group + TagTable.NO_TAG);
         return Optional.of(totals.build());
+    }
+
+    private void totalMembers(SlabScan.Work work, Totals totals) {
+        Wanted wanted = work.wanted();
+        if (totals.above >= 0 && !scan.hasFurtherJoins()) {
+            Optional<Stored> ranked = summed.stream().findFirst();
+            if (ranks == null) {
+                projected.askRanked().accept(ranked.map(Stored::field));
+            }
+            wanted = wanted.above(totals.above, ranked, work.slab());
+        }
+        ranks = wanted.ranks();
+        if (ranks.count() > 0) {
+            tally.makeRoom(ranks.count());
+            scan.find(new SlabScan.Work(work.slab(), wanted), Probe.Detail.MEMBERS, this);
+            if (grouping == Grouping.KEY) {
+                ranks.mergeRepeats(tally);
+            }
+            totals.drain(grouping == Grouping.KEY ? ranks::nextId : ranks::nextPlace);
+        }
     }
 
     @Override
@@ -99,7 +134,7 @@ final class SlabTotaller implements Totaller, SlabScan.Matches {
     private boolean findGroups(SlabRows source, int[] handles, int count) {
         if (byMember) {
             ranks.read(handles, count, groups);
-        } else if (join != NO_JOIN) {
+        } else if (grouping == Grouping.TAG) {
             if (join == 0) {
                 source.wanted.readTags(handles, count, false, groups);
             }
@@ -120,7 +155,7 @@ final class SlabTotaller implements Totaller, SlabScan.Matches {
     /** The result for one morsel. */
     private final class Totals {
         private final double above;
-        private final VectorBuilder tags = new VectorBuilder(Type.INTEGER, Long.SIZE);
+        private final IntArrayList tags = new IntArrayList();
         private final List<VectorBuilder> numbers = new ArrayList<>();
 
         Totals(double above) {
@@ -142,12 +177,8 @@ final class SlabTotaller implements Totaller, SlabScan.Matches {
         }
 
         private void add(int group, int tag) {
-            if (tag == TagTable.NO_TAG) {
-                tags.addNull();
-            } else {
-                tags.addLong(tag);
-            }
-            numbers.getFirst().addLong(tally.rows(group));
+            tags.add(tag);
+numbers.getFirst().addLong(tally.rows(group));
             for (int column = 0; column < columns; column++) {
                 numbers.get(1 + 2 * column).addLong(tally.count(group, column));
                 numbers.get(2 + 2 * column).addLong(tally.sum(group, column));
@@ -155,11 +186,32 @@ final class SlabTotaller implements Totaller, SlabScan.Matches {
         }
 
         Batch build() {
-            if (join != NO_JOIN) {
-                numbers.addFirst(tags);
+            List<Vector> all = new ArrayList<>();
+            if (grouping != Grouping.NONE) {
+                all.add(grouping == Grouping.KEY ? keys() : tagVector());
             }
-            return new Batch(
-                    tags.size(), numbers.stream().map(VectorBuilder::build).toList());
+            numbers.forEach(column -> all.add(column.build()));
+            return new Batch(tags.size(), all);
+        }
+
+        /** Most are never spelled, since larger groups come after them. */
+        private Vector keys() {
+            Dictionary dictionary = projected.ids().dictionary();
+            return dictionary != null && dictionary.longest() <= CodedText.LONGEST
+                    ? new ObjectVector(new CodedText(dictionary, tags.toArray()))
+                    : projected.ids().values(tags.toArray());
+        }
+
+        private Vector tagVector() {
+            VectorBuilder vector = new VectorBuilder(Type.INTEGER, tags.size());
+            for (int tag : tags.toArray()) {
+                if (tag == TagTable.NO_TAG) {
+                    vector.addNull();
+                } else {
+                    vector.addLong(tag);
+                }
+            }
+            return vector.build();
         }
     }
 }

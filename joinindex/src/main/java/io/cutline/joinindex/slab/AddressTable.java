@@ -19,7 +19,9 @@ final class AddressTable {
     /** Others wait for the lock, so it is held for only so many keys at a time. */
     private static final int WRITTEN_AT_ONCE = 2048;
 
-    private final int positionBits;
+    private static final int FAR_BELOW = -1 << 20;
+
+ private final int positionBits;
 
     /** By id, plus one, and with a sign. */
     private volatile int[] addresses = {};
@@ -74,6 +76,34 @@ final class AddressTable {
         for (int i = 0; i < count; i++) {
             into[i] = current(into[i], last);
         }
+    }
+
+    /** Takes some bits of a word, whose keys have the address {@code zero} plus their bit. */
+    interface Stretches {
+        /** @param zero far below 0 if the one key has no address */
+        void accept(long bits, int zero);
+    }
+
+    /** Looks up the ids that the bits of a word pick from a position on, and gives them in turn, in as few stretches as it can. */
+    void read(int[] ids, int first, long bits, Stretches out) {
+        Move last = unsettled;
+        int[] known = addresses;
+        long begun = bits;
+        int zero = 0;
+        for (long left = bits; left != 0; left &= left - 1) {
+            int bit = Long.numberOfTrailingZeros(left);
+            int id = ids[first + bit];
+            int address = current(Integer.compareUnsigned(id, known.length) < 0 ? known[id] : 0, last);
+            int own = address + (address >> 31 & FAR_BELOW) - bit;
+            if (own != zero) {
+                if (begun != left) {
+                    out.accept(begun ^ left, zero);
+                }
+                begun = left;
+                zero = own;
+            }
+        }
+        out.accept(begun, zero);
     }
 
     private int current(int written, Move last) {

@@ -150,8 +150,12 @@ public final class Homes {
         homes.read(ids, count, into);
     }
 
-    /** {@link #NONE} if it has none. */
-    int copyOf(int id) {
+    void read(int[] ids, int first, long bits, AddressTable.Stretches out) {
+ homes.read(ids, first, bits, out);
+}
+
+/** {@link #NONE} if it has none. */
+ int copyOf(int id) {
         return copied.has(id) ? copies.get(id) : NONE;
     }
 

@@ -51,7 +51,12 @@ public final class LearntNumbers {
         return ids[number];
     }
 
-    /** The ids of the numbers from one up to another, as ints. */
+    /** By number, for those so far. The caller must not change them. */
+ int[] ids() {
+ return ids;
+}
+
+/** The ids of the numbers from one up to another, as ints. */
     public MemorySegment ids(int from, int to) {
         return MemorySegment.ofArray(ids).asSlice(4L * from, 4L * (to - from));
     }

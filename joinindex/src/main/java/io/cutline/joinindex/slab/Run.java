@@ -1,5 +1,6 @@
 package io.cutline.joinindex.slab;
 
+import java.util.Optional;
 import io.cutline.core.memory.ChildPool;
 import io.cutline.shard.column.Codes;
 import java.lang.foreign.MemorySegment;
@@ -32,6 +33,7 @@ final class Run {
 
     private final NativeMemory memory;
     private final Map<Stored, Planes> planes = new ConcurrentHashMap<>();
+    private final Map<Optional<Stored>, Ceilings> ceilings = new ConcurrentHashMap<>();
     private final Map<Link, LinkedHomes> links = new ConcurrentHashMap<>();
 
     Run(Table table, MemorySegment directory, MemorySegment firsts, NativeMemory memory) {
@@ -137,7 +139,16 @@ final class Run {
         return planes.get(column);
     }
 
-    /** Null if it has none. Otherwise the caller closes their memory. */
+    /** Null if it has none. */
+    Ceilings ceilings(Optional<Stored> column) {
+ return ceilings.get(column);
+}
+
+private boolean lacksCeilings(Optional<Stored> column) {
+ return !ceilings.containsKey(column) && (column.isEmpty() || table.codes(column.get()) != null);
+}
+
+/** Null if it has none. Otherwise the caller closes their memory. */
     LinkedHomes retain(Link link) {
         LinkedHomes homes = links.get(link);
         return homes != null && homes.memory().tryRetain() ? homes : null;
@@ -146,7 +157,7 @@ final class Run {
     boolean has(Aids aids) {
         return aids.filtered().stream().allMatch(column -> table.codes(column) == null || planes.containsKey(column))
                 && aids.links().stream().allMatch(link -> table.codes(link.column()) == null || links.containsKey(link))
-                && aids.links().containsAll(links.keySet());
+                && aids.ranked().stream().noneMatch(this::lacksCeilings) && aids.links().containsAll(links.keySet());
     }
 
     /** Makes the aids that it lacks, and frees the links that are not among them. The caller has retained its memory. */
@@ -157,7 +168,12 @@ final class Run {
                 planes.put(column, Planes.of(table.codes(column), this, checkpoint));
             }
         }
-        for (Link link : aids.links()) {
+        for (Optional<Stored> column : aids.ranked()) {
+ if (lacksCeilings(column)) {
+ ceilings.put(column, Ceilings.of(column.map(table::codes).orElse(null), this, checkpoint));
+}
+}
+ for (Link link : aids.links()) {
             if (table.codes(link.column()) != null && !links.containsKey(link)) {
                 links.put(link, follow(link, pool, checkpoint));
             }

@@ -13,7 +13,8 @@ import org.apache.lucene.internal.hppc.IntIntHashMap;
 
 /** What a scan wants of each slab: its members, at the slots that have their keys' rows. One thread adds them. */
 public final class Sought {
-    private static final int MEMBERS_AT_ONCE = 512;
+    private static final int MEMBERS_AT_ONCE = 256;
+ private static final int WORDS_AT_ONCE = 128;
 
     /** What a scan needs of its members beside their codes. */
     public enum Care {
@@ -69,9 +70,10 @@ public final class Sought {
      */
     public Sought addNumbers(IndexJoin join, List<LearntNumbers> learnt, int from, int to) {
         List<NumberSet> sets = join.sets();
+ Opener opener = new Opener(from, to);
         for (int i = 0, place = 0; i < sets.size(); place += sets.get(i++).size()) {
             if (Math.max(place, from) < Math.min(place + sets.get(i).size(), to)) {
-                sets.get(i).forEach(new Opener(learnt.get(i), join.codeBases()[i], place, from, to));
+                opener.open(sets.get(i), learnt.get(i).ids(), join.codeBases()[i], place);
             }
         }
         return finish();
@@ -86,20 +88,31 @@ public final class Sought {
         return listed;
     }
 
-    /** Reads one set. */
-    private final class Opener implements NumberSet.Sink {
-        private final LearntNumbers numbers;
-        private final int codeBase;
+    /** Reads sets a word at a time. Numbers that are neighbours mostly have homes that are, so their bits are only shifted. */
+    private final class Opener implements NumberSet.Sink, AddressTable.Stretches {
         private final int from;
         private final int to;
+        private int[] idOfNumber;
+        private int codeBase;
         private int place;
 
-        Opener(LearntNumbers numbers, int codeBase, int place, int from, int to) {
-            this.numbers = numbers;
-            this.codeBase = codeBase;
-            this.place = place;
+        // The words that are yet to be looked up. Their codes and first places are where those of single members would be.
+        private final int[] blocks = new int[WORDS_AT_ONCE];
+        private final long[] words = new long[WORDS_AT_ONCE];
+        private int count;
+        private int current;
+
+        Opener(int from, int to) {
             this.from = from;
             this.to = to;
+        }
+
+        void open(NumberSet set, int[] ids, int firstCode, int firstPlace) {
+            idOfNumber = ids;
+            codeBase = firstCode;
+            place = firstPlace;
+            set.forEach(this);
+            lookUpWords();
         }
 
         @Override
@@ -111,16 +124,47 @@ public final class Sought {
                 some = lowest(keys, to - first) & ~lowest(keys, from - first);
                 first = Math.max(first, from);
             }
-            if (pending + Long.SIZE > MEMBERS_AT_ONCE) {
-                lookUp();
+            blocks[count] = block;
+            words[count] = some;
+            codes[count] = codeBase + code;
+            places[count] = first;
+            count += some == 0 ? 0 : 1;
+            if (count == WORDS_AT_ONCE) {
+                lookUpWords();
             }
-            int at = pending;
-            for (; some != 0; some &= some - 1, at++) {
-                ids[at] = numbers.id(block << 6 | Long.numberOfTrailingZeros(some));
-                codes[at] = codeBase + code;
-                places[at] = first++;
+        }
+
+        private void lookUpWords() {
+            // Each word's first, in loops of their own where the cache misses overlap.
+            for (int i = 0; i < count; i++) {
+                ids[i] = idOfNumber[blocks[i] << 6 | Long.numberOfTrailingZeros(words[i])];
             }
-            pending = at;
+            homes.read(ids, count, found);
+            long members = 0;
+            for (current = 0; current < count; current++) {
+                members += Long.bitCount(words[current]);
+                homes.read(idOfNumber, blocks[current] << 6, words[current], this);
+            }
+            count = 0;
+            spend(members);
+        }
+
+        @Override
+        public void accept(long bits, int zero) {
+            int first = places[current];
+            places[current] += Long.bitCount(bits);
+            if (zero < -Long.SIZE) {
+                addAt(withoutHome(idOfNumber[blocks[current] << 6 | Long.numberOfTrailingZeros(bits)], first), codes[current], first);
+                return;
+            }
+            long low = bits << zero;
+            long high = bits >>> 1 >>> ~zero;
+            if (low != 0) {
+                addAt(zero & -Long.SIZE, low, codes[current], first);
+            }
+            if (high != 0) {
+                addAt((zero & -Long.SIZE) + Long.SIZE, high, codes[current], first + Long.bitCount(low));
+            }
         }
     }
 
@@ -151,28 +195,28 @@ public final class Sought {
         return bySlab[slab];
     }
 
-    /** Members that follow one another in a block, with one code, share an entry. */
     private void lookUp() {
-        int count = pending;
-        pending = 0;
-        homes.read(ids, count, found);
-        for (int first = 0, next; first < count; first = next) {
-            int home = found[first] == Homes.NONE ? withoutHome(ids[first], places[first]) : found[first];
-            long some = 1L << home;
-            for (next = first + 1; next < count && home != Homes.NONE; next++) {
-                int other = found[next];
-                if (other >>> 6 != home >>> 6 || other <= home || codes[next] != codes[first]) {
-                    break;
-                }
-                some |= 1L << other;
-                home = other;
-            }
-            if (home != Homes.NONE) {
-                unchargedBytes +=
-                        wanted(homes.slabOf(home)).add(homes.slotOf(home) >>> 6, some, codes[first], places[first]);
-            }
+        homes.read(ids, pending, found);
+        for (int i = 0; i < pending; i++) {
+            addAt(found[i] == Homes.NONE ? withoutHome(ids[i], places[i]) : found[i], codes[i], places[i]);
         }
-        Effort.spend((long) Integer.BYTES * count);
+        spend(pending);
+        pending = 0;
+    }
+
+    private void addAt(int home, int code, int place) {
+        if (home != Homes.NONE) {
+            addAt(home, 1L << home, code, place);
+        }
+    }
+
+    /** Adds some slots of the block that has this address. */
+    private void addAt(int address, long some, int code, int firstPlace) {
+        unchargedBytes += wanted(homes.slabOf(address)).add(homes.slotOf(address) >>> 6, some, code, firstPlace);
+    }
+
+    private void spend(long members) {
+        Effort.spend(Integer.BYTES * members);
         if (unchargedBytes > 0) {
             charge.accept(unchargedBytes);
             unchargedBytes = 0;
@@ -193,9 +237,14 @@ public final class Sought {
 
     Sought finish() {
         lookUp();
+        return this;
+    }
+
+    /** Has each slab's entries in the order of their blocks, where they are dense or the members of one key must be found as such. */
+    public Sought sorted() {
         for (Wanted wanted : bySlab) {
             if (wanted != null) {
-                wanted.finish();
+                wanted.sort(care == Care.KEYS);
             }
         }
         return this;
@@ -215,7 +264,8 @@ public final class Sought {
         assert place == 0 ? care != Care.NONE : care == Care.PLACES;
         for (Wanted wanted : bySlab) {
             if (wanted != null) {
-                wanted.visitRepeats(0, (handle, _) -> wanted.leaveOut(handle >>> 6, 1L << handle));
+                wanted.sort(true);
+ wanted.visitRepeats(0, (handle, _) -> wanted.leaveOut(handle >>> 6, 1L << handle));
             }
         }
         for (Wanted wanted : bySlab) {
@@ -236,9 +286,11 @@ public final class Sought {
                 pairs.add((long) place << Integer.SIZE | firsts.get(homeless.get(i)));
             }
         }
-        for (Wanted wanted : bySlab) {
-            if (wanted != null && care == Care.PLACES) {
-                wanted.visitRepeats(
+        for (Wanted own : bySlab) {
+ if (own != null && care == Care.PLACES) {
+ Wanted wanted = own.fresh();
+ wanted.sort(true);
+ wanted.visitRepeats(
                         fromPlace,
                         (handle, first) ->
                                 pairs.add((long) wanted.place(handle) << Integer.SIZE | wanted.place(first)));

@@ -83,6 +83,18 @@ public final class Tally {
         }
     }
 
+    /** Adds one group to another, and empties it. */
+    void merge(int group, int into) {
+        if ((used[group >>> 6] >>> group & 1) != 0) {
+            for (int cell = 0; cell < stride; cell++) {
+                cells[stride * into + cell] = Math.addExact(cells[stride * into + cell], cells[stride * group + cell]);
+                cells[stride * group + cell] = 0;
+            }
+            used[group >>> 6] &= ~(1L << group);
+            used[into >>> 6] |= 1L << into;
+        }
+    }
+
     private int sumAt(int group, int column) {
         return stride * group + 1 + 2 * column;
     }

@@ -1,5 +1,6 @@
 package io.cutline.joinindex.slab;
 
+import java.util.Optional;
 import io.cutline.shard.join.NoRoomException;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -17,7 +18,7 @@ public final class Wanted {
 
     private static final int MOST_ENTRIES = 1 << 25;
     private static final int FEW_DESCENTS = 8;
-    private static final int BLOCKS_PER_SORTED_ENTRY = 4;
+    private static final int BLOCKS_PER_DENSE_ENTRY = 16;
 
     int[] blocks = {};
     long[] slots = {};
@@ -81,16 +82,24 @@ public final class Wanted {
         return BYTES_PER_ENTRY * (length - count);
     }
 
-    /** Sorts the entries by block where they are dense, so that each line of memory is fetched once. Those of a block keep their order. */
-    void finish() {
+    /**
+     * Sorts the entries by block, so that each line of memory is fetched once. Those of a block keep their order.
+     *
+     * @param always false if that is only worth it where they are dense
+     */
+    void sort(boolean always) {
         lastOfBlock = null;
         int descents = 0;
         for (int entry = 1; entry < count; entry++) {
             descents += (blocks[entry] - blocks[entry - 1]) >>> 31;
         }
-        if (descents < FEW_DESCENTS || count < blockLimit / BLOCKS_PER_SORTED_ENTRY) {
-            return;
+        boolean dense = count >= blockLimit / BLOCKS_PER_DENSE_ENTRY;
+        if (descents > 0 && (always || (dense && descents >= FEW_DESCENTS))) {
+            reorder(dense ? positionsByCounting() : positionsBySorting());
         }
+    }
+
+    private int[] positionsByCounting() {
         int[] next = new int[blockLimit + 1];
         for (int entry = 0; entry < count; entry++) {
             next[blocks[entry] + 1]++;
@@ -98,18 +107,40 @@ public final class Wanted {
         for (int block = 0; block < blockLimit; block++) {
             next[block + 1] += next[block];
         }
+        int[] positions = new int[count];
+        for (int entry = 0; entry < count; entry++) {
+            positions[entry] = next[blocks[entry]]++;
+        }
+        return positions;
+    }
+
+    private int[] positionsBySorting() {
+        long[] sorted = new long[count];
+        Arrays.setAll(sorted, entry -> (long) blocks[entry] << Integer.SIZE | entry);
+        Arrays.sort(sorted);
+        int[] positions = new int[count];
+        for (int at = 0; at < count; at++) {
+            positions[(int) sorted[at]] = at;
+        }
+        return positions;
+    }
+
+    private void reorder(int[] positions) {
         Wanted before = fresh();
         blocks = new int[count];
         slots = new long[count];
         codes = new int[count];
         firstPlaces = new int[count];
         for (int entry = 0; entry < count; entry++) {
-            int at = next[before.blocks[entry]]++;
+            int at = positions[entry];
             blocks[at] = before.blocks[entry];
             slots[at] = before.slots[entry];
             codes[at] = before.codes[entry];
             firstPlaces[at] = before.firstPlaces[entry];
-        }
+}
+ for (int entry = 0; done != null && entry < count; entry++) {
+ done[positions[entry]] = before.done[entry];
+}
     }
 
     /** The slots of an entry whose rows are still wanted. */
@@ -143,9 +174,13 @@ public final class Wanted {
     /** Writes the id of each member's key. */
     public void readIds(int[] handles, int size, int[] into) {
         for (int i = 0; i < size; i++) {
-            into[i] = keys.id(blocks[handles[i] >>> 6] << 6 | (handles[i] & 63));
-        }
-    }
+            into[i] = idOf(handles[i]);
+}
+}
+
+private int idOf(int handle) {
+ return keys.id(blocks[handle >>> 6] << 6 | (handle & 63));
+}
 
     /** Keeps, in place, the first row that each member is given, and counts them. Its other rows are then not wanted. */
     public int keepFirsts(int[] rows, int[] handles, int size) {
@@ -175,52 +210,115 @@ public final class Wanted {
         return same;
     }
 
-    /**
-     * Leaves out all but one of the members that share a slot. Once the slab has been
-     * read, the result takes back those whose slot had no row. None may have been left out before, so those that stay out have matched.
-     */
-    public Runnable leaveOutRepeats() {
+    /** Its slots, each once where they are dense, for a scan that asks only which have rows. None may have been left out. */
+    public Wanted union() {
         assert done == null;
-        done = new long[blocks.length];
-        LongStream.Builder pairs = LongStream.builder();
-        visitRepeats(0, (handle, first) -> {
-            leaveOut(handle >>> 6, 1L << handle);
-            pairs.add((long) first << Integer.SIZE | handle);
-        });
-        return () -> pairs.build()
-                .forEach(pair -> done[(int) pair >>> 6] &= done[(int) (pair >>> Integer.SIZE) >>> 6] | ~(1L << pair));
+        if (count < blockLimit / BLOCKS_PER_DENSE_ENTRY) {
+            return fresh();
+        }
+        long[] all = new long[blockLimit];
+        for (int entry = 0; entry < count; entry++) {
+            all[blocks[entry]] |= slots[entry];
+        }
+        Wanted union = new Wanted(keys, true);
+        for (int block = 0; block < blockLimit; block++) {
+            if (all[block] != 0) {
+                union.add(block, all[block], 0, 0);
+            }
+        }
+        return union;
+    }
+
+    /** The same members, of which those are left out whose slots its {@link #union} has left out. */
+    public Wanted lessThoseOf(Wanted union) {
+        union.leaveOut(0, 0);
+        if (count < blockLimit / BLOCKS_PER_DENSE_ENTRY) {
+            return union;
+        }
+        long[] out = new long[blockLimit];
+        for (int entry = 0; entry < union.count; entry++) {
+            out[union.blocks[entry]] = union.done[entry];
+        }
+        Wanted same = fresh();
+        same.done = new long[count];
+        for (int entry = 0; entry < count; entry++) {
+            same.done[entry] = slots[entry] & out[blocks[entry]];
+        }
+        return same;
     }
 
     interface RepeatVisitor {
         void visit(int handle, int firstHandle);
     }
 
-    /** Gives each member whose slot an earlier one has too, and the first of those, among the places from one on. */
+    /**
+     * Gives each member whose slot an earlier one has too, and the first of those, among the places from one on. It may miss some unless
+     * the entries are sorted.
+     */
     void visitRepeats(int fromPlace, RepeatVisitor visitor) {
-        long[] seen = new long[count > 1 ? blockLimit : 0];
-        IntLongHashMap repeated = new IntLongHashMap();
-        for (int entry = 0; entry < count && count > 1; entry++) {
-            long again = seen[blocks[entry]] & slots[entry];
-            seen[blocks[entry]] |= slots[entry];
-            if (again != 0) {
-                repeated.put(blocks[entry], repeated.get(blocks[entry]) | again);
-            }
-        }
-        if (repeated.isEmpty()) {
-            return;
-        }
-        Arrays.fill(seen, 0);
-        repeated.forEach(block -> seen[block.key] = block.value);
-        IntIntHashMap firsts = new IntIntHashMap();
-        for (int entry = 0; entry < count; entry++) {
-            for (long left = seen[blocks[entry]] & slots[entry]; left != 0; left &= left - 1) {
-                int handle = entry << 6 | Long.numberOfTrailingZeros(left);
-                int slot = blocks[entry] << 6 | (handle & 63);
-                if (place(handle) >= fromPlace && !firsts.putIfAbsent(slot, handle)) {
-                    visitor.visit(handle, firsts.get(slot));
+        for (int first = 0, end; first < count; first = end) {
+            end = endOfBlock(first);
+            long repeated = repeatedAmong(first, end);
+            int[] firstHandles = repeated == 0 ? null : new int[Long.SIZE];
+            long seen = 0;
+            for (int entry = first; entry < end && repeated != 0; entry++) {
+                for (long left = repeated & slots[entry]; left != 0; left &= left - 1) {
+                    int handle = entry << 6 | Long.numberOfTrailingZeros(left);
+                    if ((seen >>> handle & 1) != 0) {
+                        visitor.visit(handle, firstHandles[handle & 63]);
+                    } else if (place(handle) >= fromPlace) {
+                        seen |= 1L << handle;
+                        firstHandles[handle & 63] = handle;
+                    }
                 }
             }
         }
+    }
+
+    private int endOfBlock(int first) {
+        int end = first + 1;
+        while (end < count && blocks[end] == blocks[first]) {
+            end++;
+        }
+        return end;
+    }
+
+    /** The slots that several of these entries have. */
+    private long repeatedAmong(int from, int to) {
+        long seen = 0;
+        long repeated = 0;
+        for (int entry = from; entry < to; entry++) {
+            repeated |= seen & slots[entry];
+            seen |= slots[entry];
+        }
+        return repeated;
+    }
+
+    /**
+     * Those of its members whose rows may have a sum above this, with those of their key. Its entries are sorted.
+     *
+     * @param column empty for a count of rows
+     */
+    public Wanted above(double sum, Optional<Stored> column, SlabView slab) {
+        Ceilings ceilings = slab.run.ceilings(column);
+        if (ceilings == null || sum < 0) {
+            return this;
+        }
+        int level = Ceilings.leastLevelAbove(sum);
+        long[] inTail = slab.chains.withRows();
+        Wanted some = new Wanted(keys, true);
+        for (int first = 0, end; first < count; first = end) {
+            end = endOfBlock(first);
+            int block = blocks[first];
+            long may = ceilings.reaching(block, level) | inTail[Math.min(block, inTail.length - 1)] | repeatedAmong(first, end);
+            for (int entry = first; entry < end && may != 0; entry++) {
+                // Each alone, so that it keeps its place.
+                for (long left = open(entry) & may; left != 0; left &= left - 1) {
+                    some.add(block, Long.lowestOneBit(left), codes[entry], place(entry << 6 | Long.numberOfTrailingZeros(left)));
+                }
+            }
+        }
+        return some;
     }
 
     /** The handles of the members that have been left out. */
@@ -236,12 +334,20 @@ public final class Wanted {
 
     /** Sets the bits of their places. */
     public void markLeftOut(AtomicLongArray places) {
+        int word = 0;
+        long held = 0;
         for (int entry = 0; entry < count; entry++) {
             long bits = Long.compress(done[entry], slots[entry]);
             int first = firstPlaces[entry];
-            mark(places, first >>> 6, bits << first);
-            mark(places, (first >>> 6) + 1, bits >>> 1 >>> ~first);
+            if (first >>> 6 != word) {
+                mark(places, word, held);
+                word = first >>> 6;
+                held = 0;
+            }
+            held |= bits << first;
+            mark(places, word + 1, bits >>> 1 >>> ~first);
         }
+        mark(places, word, held);
     }
 
     private static void mark(AtomicLongArray places, int word, long bits) {
@@ -271,16 +377,34 @@ public final class Wanted {
 
         public void read(int[] handles, int size, int[] into) {
             for (int i = 0; i < size; i++) {
-                into[i] = firsts[handles[i] >>> 6] + rankInEntry(handles[i]);
+                into[i] = rankOf(handles[i]);
             }
+        }
+
+        private int nextHandle(int rank) {
+            while (firsts[lastEntry + 1] <= rank) {
+                lastEntry++;
+            }
+            return lastEntry << 6 | Long.numberOfTrailingZeros(Long.expand(1L << (rank - firsts[lastEntry]), slots[lastEntry]));
         }
 
         /** The place of a rank, which is no lower than the one before. */
         public int nextPlace(int rank) {
-            while (firsts[lastEntry + 1] <= rank) {
-                lastEntry++;
-            }
-            return firstPlaces[lastEntry] + rank - firsts[lastEntry];
+            return place(nextHandle(rank));
+        }
+
+        /** The same for the id of its key. */
+        public int nextId(int rank) {
+            return idOf(nextHandle(rank));
+        }
+
+        /** Adds the totals of each key's later members to those of its first. The entries are sorted. */
+        public void mergeRepeats(Tally totals) {
+            visitRepeats(0, (handle, first) -> totals.merge(rankOf(handle), rankOf(first)));
+        }
+
+        private int rankOf(int handle) {
+            return firsts[handle >>> 6] + rankInEntry(handle);
         }
     }
 

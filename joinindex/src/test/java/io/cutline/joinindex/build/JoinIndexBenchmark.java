@@ -1,5 +1,8 @@
 package io.cutline.joinindex.build;
 
+import io.cutline.joinindex.classes.ClassFollower;
+import io.cutline.shard.numbering.ClassChanges;
+import io.cutline.shard.numbering.ClassPage;
 import static io.cutline.joinindex.build.MadeUpData.NONE;
 import static io.cutline.joinindex.build.MadeUpDigests.digestOf;
 import static io.cutline.joinindex.build.MadeUpDigests.total;
@@ -80,7 +83,8 @@ import org.apache.lucene.util.LongHeap;
  * is checked against plain loops.
  *
  * <p>It needs a heap of 14 GB and 7 GB beside that. {@code -Dscale=10} shrinks it, {@code -Dunordered=true} numbers in no useful
- * order, {@code -Ddrift} gives the minutes of supplier writes, {@code -Dunmerged} those of order writes, {@code -Dbrief=true} leaves out the open loops,
+ * order, {@code -Dclasses=false} lays rows out without classes, {@code -Dunmoved} gives the minutes of supplier writes since the build,
+ * {@code -Ddrift} gives the minutes of supplier writes, {@code -Dunmerged} those of order writes, {@code -Dbrief=true} leaves out the open loops,
  * {@code -Dunaided=true} also times runs without their aids, and {@code -Dfolder} also times saving there and reading back.
  */
 final class JoinIndexBenchmark {
@@ -88,7 +92,12 @@ final class JoinIndexBenchmark {
     private static final int SHARDS = 34;
     private static final int CORES = Runtime.getRuntime().availableProcessors();
 
-    private record Request(Query query, List<IndexJoin> joins, long digest) {}
+    private static final boolean BY_CLASSES = Boolean.parseBoolean(System.getProperty("classes", "true"));
+
+/** Of each shard, about two seconds of them. */
+ private static final int UNFOLDED_WRITES = 32 / MadeUpData.SCALE;
+
+ private record Request(Query query, List<IndexJoin> joins, long digest) {}
 
     private record Written(long name, int status) {}
 
@@ -144,7 +153,13 @@ final class JoinIndexBenchmark {
                         .map(query -> query.joins(suppliers, buyers))
                         .toList());
         timed("learning the numbers, and spelling them", () -> learn(joins));
+        timed("loading the classes", () -> followClasses(Integer.MAX_VALUE));
         timed("making orders, and building the slabs", this::build);
+        timed("following the classes", () -> {
+            followClasses(UNFOLDED_WRITES);
+            slabs.homes().follow(demand.learner.order(), crew.checkpoint());
+            return followClasses(0);
+        });
         IntStream.range(0, MadeUpData.ORDER_WRITES).forEach(_ -> write());
         cut = readers();
         tasks = List.of(cut);
@@ -162,15 +177,17 @@ final class JoinIndexBenchmark {
         IntStream.range(0, 2)
                 .forEach(_ -> demand.keeper.projection().orElseThrow().advance());
         IntStream.range(0, MadeUpData.ORDER_WRITES / 300).forEach(_ -> write());
-        List<Request> requests = IntStream.range(0, digests.length)
+        List<Request> byNumbers = IntStream.range(0, digests.length)
                 .mapToObj(i -> new Request(MadeUpJoins.ALL.get(i), joins.get(i), digests[i]))
                 .toList();
+        demand.wanted.links().forEach(KeyTranslator::renewLink);
+        List<Request> requests = byNumbers.stream().map(this::byClasses).toList();
         if (Boolean.getBoolean("unaided")) {
             measure("without planes or stored homes", requests);
         }
         timed("planes and stored homes", () -> {
-            demand.wanted.links().forEach(KeyTranslator::renewLink);
-            demand.keeper.aid(crew);
+            requests.stream().filter(request -> request.query().kind() == Kind.TOP).limit(1).forEach(this::answer);
+ demand.keeper.aid(crew);
             return slabs;
         });
         print(
@@ -186,12 +203,16 @@ final class JoinIndexBenchmark {
                 demand.keeper.projection().orElseThrow().heapBytes() >> 20);
         measure("as a node has it", requests);
         measureNewest(requests);
-        tasks = List.of(cut.subList(0, SHARDS / 3), cut.subList(SHARDS / 3, SHARDS));
+ if (BY_CLASSES) {
+ measure("all by numbers", byNumbers);
+ measureNewest(byNumbers);
+}
+        if (Boolean.getBoolean("brief")) {
+ return;
+}
+ tasks = List.of(cut.subList(0, SHARDS / 3), cut.subList(SHARDS / 3, SHARDS));
         measure("as two tasks, for a third of the shards and for the rest", requests);
         tasks = List.of(cut);
-        if (Boolean.getBoolean("brief")) {
-            return;
-        }
 
         mix(100, requests, () -> {});
         mix(150, requests, () -> {});
@@ -199,6 +220,37 @@ final class JoinIndexBenchmark {
         if (System.getProperty("folder") != null) {
             saveAndRead(Path.of(System.getProperty("folder")).resolve("join-index"));
         }
+    }
+
+    /** Has the node hear of the changes until so many writes of each shard ago. */
+    private ProjectionDemand followClasses(long writesAgo) {
+        List<IndexJoin> joins = MadeUpJoins.ALL.stream()
+                .filter(_ -> BY_CLASSES)
+                .flatMap(query -> query.byClasses(suppliers, buyers, writesAgo).stream())
+                .flatMap(List::stream)
+                .toList();
+        joins.forEach(join -> followerOf(join).notice(join.classes().orElseThrow()));
+        joins.forEach(join -> followerOf(join).choose(join.classes().orElseThrow(), true).orElseThrow());
+        return demand;
+    }
+
+    private ClassFollower followerOf(IndexJoin join) {
+        return (join.column() == 0 ? demand.learner : demand.wanted.links().iterator().next()).follower();
+    }
+
+    /** The largest sums by key are checked against the same scan without bounds. */
+    private Request byClasses(Request request) {
+        List<IndexJoin> joins = request.query().byClasses(suppliers, buyers, 0).filter(_ -> BY_CLASSES).orElse(request.joins());
+        if (!givesKeys(joins)) {
+            return new Request(request.query(), joins, request.digest());
+        }
+        try (Morsels morsels = open(request.query().spec(), joins, cut).orElseThrow()) {
+            return new Request(request.query(), joins, MadeUpDigests.largest(morsels, false));
+        }
+    }
+
+    private static boolean givesKeys(List<IndexJoin> joins) {
+        return joins.getFirst().givesPlaces() && joins.getFirst().classes().isPresent();
     }
 
     private List<ShardReader> readers() {
@@ -221,6 +273,17 @@ final class JoinIndexBenchmark {
 
     private ProjectionDemand learn(List<List<IndexJoin>> joins) {
         projections.learnFrom(new NumberSource() {
+            @Override
+            public CompletableFuture<List<Optional<ClassPage>>> pages(Subject subject, List<PageWanted> wanted) {
+                MadeUpClasses classes = (subject.origin().equals(suppliers.origin) ? suppliers : buyers).classes;
+                return CompletableFuture.completedFuture(wanted.stream().map(page -> Optional.of(classes.page(subject, page.shard()))).toList());
+            }
+
+            @Override
+            public CompletableFuture<List<Optional<ClassChanges>>> changes(Subject subject, List<ChangesWanted> wanted) {
+                return CompletableFuture.completedFuture(wanted.stream().map(some -> Optional.of(suppliers.classes.changes(subject, some))).toList());
+            }
+
             @Override
             public CompletableFuture<List<Optional<KeysByNumber>>> spell(List<Range> ranges) {
                 return answer(ranges, MadeUpOrigin::spell);
@@ -337,6 +400,12 @@ final class JoinIndexBenchmark {
 
     /** On as many threads as the caller's task can have. */
     private void answer(Request request) {
+        if (givesKeys(request.joins())) {
+            try (Morsels morsels = open(request.query().spec(), request.joins(), cut).orElseThrow()) {
+                require(request, MadeUpDigests.largest(morsels, true));
+                return;
+            }
+        }
         LongAdder digest = new LongAdder();
         var matched = new AtomicLongArray(
                 request.query().kind() == Kind.IDLE ? request.joins().getFirst().size() / Long.SIZE + 1 : 0);
@@ -360,7 +429,11 @@ final class JoinIndexBenchmark {
         for (int word = 0; word < matched.length(); word++) {
             digest.add(digestOf(word, matched.get(word)));
         }
-        if (digest.sum() != request.digest()) {
+        require(request, digest.sum());
+}
+
+ private static void require(Request request, long digest) {
+ if (digest != request.digest()) {
             throw new AssertionError("a wrong answer to " + request.query());
         }
     }
@@ -479,11 +552,11 @@ final class JoinIndexBenchmark {
                 nanos[nanos.length - 1] / 1e6);
     }
 
-    /** The queries go on asking in the old epoch, which is then the slow way. */
+    /** The slabs that are due are written afresh too. */
     private void renumber() {
         suppliers.renumber(0);
         learn(demand.learner, suppliers.select(0, (_, _, _) -> NONE, false, IndexJoin.Match.PAIRS));
-        timed("rewriting the largest slab for a new epoch, beside these joins", () -> {
+        timed("a new epoch, and the slabs that are due, beside these joins", () -> {
             demand.keeper.tidy(crew.checkpoint());
             return slabs;
         });

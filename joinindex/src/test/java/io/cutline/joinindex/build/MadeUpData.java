@@ -35,7 +35,10 @@ final class MadeUpData {
     static final long NOW = 730 * DAY;
 
     private static final int SUPPLIER_WRITES = Integer.getInteger("drift", 60) * 60_000 / SCALE;
-    private static final int SUPPLIER_IDS = SUPPLIERS + SUPPLIER_WRITES / 50 + 1;
+    /** The last of those come after the build. A slab is sorted again about every eight minutes. */
+ private static final int UNMOVED_WRITES = 1 + Integer.getInteger("unmoved", 4) * 60_000 / SCALE;
+
+ private static final int SUPPLIER_IDS = SUPPLIERS + SUPPLIER_WRITES / 50 + 1;
     private static final int UNKNOWN_DOMAINS = 5000;
     static final int DOMAINS = SUPPLIER_IDS + UNKNOWN_DOMAINS;
 
@@ -100,7 +103,10 @@ final class MadeUpData {
                 ORDERED,
                 domain -> spell(domain).getBytes(StandardCharsets.UTF_8));
         for (int n = 0; n < SUPPLIER_WRITES; n++) {
-            MadeUpOrigin.Document old = supplier(n % 50 == 0 ? SUPPLIERS + n / 50 : below(SUPPLIERS, n, 9));
+            if (n == Math.max(0, SUPPLIER_WRITES - UNMOVED_WRITES)) {
+ origin.classes = new MadeUpClasses(origin, 40, 50, 2, 41);
+}
+ MadeUpOrigin.Document old = supplier(n % 50 == 0 ? SUPPLIERS + n / 50 : below(SUPPLIERS, n, 9));
             int columns = switch (n % 50) {
                 case 0, 2 -> old.columns();
                 case 1 -> NONE;
@@ -128,16 +134,15 @@ final class MadeUpData {
     }
 
     static MadeUpOrigin buyers(Column key) {
-        return new MadeUpOrigin(
-                key,
-                8,
+        var origin = new MadeUpOrigin(key, 8,
                 BUYERS,
                 id -> new MadeUpOrigin.Document(id, id, buyerColumns(id)),
                 ORDERED,
                 id -> ByteBuffer.allocate(Long.BYTES)
                         .order(ByteOrder.LITTLE_ENDIAN)
-                        .putLong(id)
-                        .array());
+                        .putLong(id).array());
+ origin.classes = new MadeUpClasses(origin, 3, 8);
+ return origin;
     }
 
     /** By Zipf 0.9. */

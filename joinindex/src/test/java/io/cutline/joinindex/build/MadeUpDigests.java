@@ -1,5 +1,8 @@
 package io.cutline.joinindex.build;
 
+import java.util.stream.IntStream;
+import java.util.Arrays;
+import org.apache.lucene.util.LongHeap;
 import io.cutline.core.data.Batch;
 import io.cutline.core.data.LongVector;
 import io.cutline.shard.join.Morsels;
@@ -11,7 +14,9 @@ import java.util.Queue;
 
 /** Digests what a join index gives, as {@link MadeUpJoins} does what plain loops find. */
 final class MadeUpDigests {
-    private MadeUpDigests() {}
+    private static final int KEPT = 100;
+
+ private MadeUpDigests() {}
 
     /** Of 64 places. Their sum is found bit by bit. */
     static long digestOf(int word, long places) {
@@ -36,6 +41,21 @@ final class MadeUpDigests {
             digest += MadeUpJoins.digest(tags[row], sums[row]) + (counts[row] - 1) * MadeUpJoins.digest(tags[row], 0);
         }
         return digest;
+    }
+
+    /**
+     * The sum of the hundred largest sums by key, of a join that gives keys.
+     *
+     * @param bounded whether it tells the join index which sums are of no more interest, as a worker does
+     */
+    static long largest(Morsels morsels, boolean bounded) {
+        LongHeap largest = new LongHeap(KEPT);
+        Totaller totaller = morsels.totaller(new Totaller.Request(OptionalInt.of(0), List.of(1)), _ -> {}).orElseThrow();
+        for (int morsel = 0; morsel < morsels.count(); morsel++) {
+            double above = !bounded ? Double.NEGATIVE_INFINITY : largest.size() < KEPT ? 0 : (double) largest.top();
+            Arrays.stream(((LongVector) totaller.total(morsel, above).orElseThrow().column(3)).values()).forEach(largest::insertWithOverflow);
+        }
+        return IntStream.rangeClosed(1, largest.size()).mapToLong(largest::get).sum();
     }
 
     static long digestOf(Batch batch) {

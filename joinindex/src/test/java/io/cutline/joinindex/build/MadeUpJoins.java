@@ -1,5 +1,8 @@
 package io.cutline.joinindex.build;
 
+import io.cutline.shard.numbering.ClassSet;
+import java.util.Map;
+import java.util.Optional;
 import static io.cutline.joinindex.build.MadeUpData.NONE;
 import static io.cutline.joinindex.build.MadeUpOrigin.column;
 
@@ -104,6 +107,20 @@ final class MadeUpJoins {
                     filter,
                     List.of(),
                     kind == Kind.IDLE ? List.of(0) : List.of(kind == Kind.THREEWAY ? 2 : 0, 1));
+        }
+
+        /** The same joins by classes, as of so many writes of each shard ago. Empty if it has to go by numbers. */
+        Optional<List<IndexJoin>> byClasses(MadeUpOrigin suppliers, MadeUpOrigin buyers, long writesAgo) {
+            if (kind != Kind.SPEND && kind != Kind.THREEWAY && kind != Kind.TOP) {
+                return Optional.empty();
+            }
+            Map<Integer, int[]> ranges = kind == Kind.TOP
+                    ? Map.of(MadeUpData.CATEGORY, new int[] {value, value}, MadeUpData.VERIFIED, new int[] {1, 1})
+                    : Map.of(MadeUpData.COUNTRY, new int[] {value, value}, MadeUpData.RATING, new int[] {30 + 5 * (n % 4), 50});
+            ClassSet members = suppliers.classes.select(ranges, kind == Kind.SPEND ? MadeUpData.CATEGORY : NONE, writesAgo);
+            var first = new IndexJoin(0, suppliers.origin, members, kind == Kind.TOP, IndexJoin.Match.PAIRS);
+            ClassSet tier = buyers.classes.select(Map.of(MadeUpData.TIER, new int[] {n % 3, n % 3}), MadeUpData.REGION, 0);
+            return Optional.of(kind == Kind.THREEWAY ? List.of(first, new IndexJoin(2, buyers.origin, tier, false, IndexJoin.Match.PAIRS)) : List.of(first));
         }
 
         List<IndexJoin> joins(MadeUpOrigin suppliers, MadeUpOrigin buyers) {

@@ -35,7 +35,10 @@ final class MadeUpOrigin {
     final int[][] keys;
     final int[][] columns;
 
-    private final int[] counts;
+    /** Null until it logs its changes. */
+ MadeUpClasses classes;
+
+ private final int[] counts;
     private final int[] numberOfId;
     private final IntFunction<byte[]> spelling;
     private final KnownNumbers[] known;
@@ -86,6 +89,9 @@ final class MadeUpOrigin {
     void write(Document document) {
         int shard = document.id() % counts.length;
         int number = numberOfId[document.id()];
+        if (classes != null) {
+            classes.log(shard, number == NONE ? NONE : keys[shard][number], number == NONE ? NONE : columns[shard][number], document.key(), document.columns());
+        }
         if (number == NONE || keys[shard][number] != document.key()) {
             if (number != NONE) {
                 columns[shard][number] = NONE;
@@ -97,7 +103,7 @@ final class MadeUpOrigin {
         columns[shard][number] = document.columns();
     }
 
-    private Extent extent(int shard) {
+    Extent extent(int shard) {
         known[shard].add(spell(new NumberSource.Range(known[shard].name(), known[shard].count(), counts[shard])));
         return known[shard].extent();
     }

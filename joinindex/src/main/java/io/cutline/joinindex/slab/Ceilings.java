@@ -1,0 +1,98 @@
+package io.cutline.joinindex.slab;
+
+import java.lang.foreign.MemorySegment;
+
+/**
+ * For each slot of a run, a bound on the sum of a column over any of its rows, or on their count. It is a <i>level</i> in one byte. A
+ * search for the largest groups passes over the slots, and the whole blocks, whose bounds are too low.
+ *
+ * <p>Only positive values count, so no filter and no ended row can raise a sum above it. Nothing bounds a slot that has a NULL, since a
+ * sum of only those may rank first.
+ */
+final class Ceilings {
+    private static final int UNBOUNDED = 255;
+    private static final int LEVELS_PER_DOUBLING = 4;
+    private static final long LOW_BIT_OF_EACH_BYTE = 0x0101010101010101L;
+    private static final long EVEN_BYTES = 0x00FF00FF00FF00FFL;
+
+    /** By level, the sum that it is at least. */
+    private static final double[] SUMS = new double[UNBOUNDED];
+
+    static {
+        for (int level = 1; level < UNBOUNDED; level++) {
+            SUMS[level] = Math.ceil(Math.pow(2, (level - 1.0) / LEVELS_PER_DOUBLING));
+        }
+    }
+
+    private final MemorySegment levels;
+
+    /** By block, the highest of its levels. */
+    private final byte[] highest;
+
+    private Ceilings(MemorySegment levels, int blocks) {
+        this.levels = levels;
+        highest = new byte[blocks];
+    }
+
+    /** @param column null for counts of rows */
+    static Ceilings of(PackedColumn column, Run run, Runnable checkpoint) {
+        Ceilings made = new Ceilings(run.memory().allocate((long) Long.SIZE * run.blocks()), run.blocks());
+        for (int block = 0; block < run.blocks(); block++) {
+            if (block % Long.SIZE == 0) {
+                checkpoint.run();
+            }
+            int row = (int) run.bounds(block);
+            int end = (int) (run.bounds(block) >>> Integer.SIZE);
+            for (long left = run.withRows(block); left != 0; left &= left - 1) {
+                long sum = 0;
+                do {
+                    long value = column == null ? 1 : column.isNull(row) ? Long.MAX_VALUE : Math.max(0, column.get(row));
+                    sum = sum + value < 0 ? Long.MAX_VALUE : sum + value;
+                    row++;
+                } while (row < end && (run.firsts(row >>> 6) >>> row & 1) == 0);
+                made.set(block, Long.numberOfTrailingZeros(left), sum == Long.MAX_VALUE ? UNBOUNDED : levelOf(sum));
+            }
+        }
+        return made;
+    }
+
+    private void set(int block, int bit, int level) {
+        levels.set(Layouts.BYTE, (long) block << 6 | bit, (byte) level);
+        highest[block] = (byte) Math.max(level, Byte.toUnsignedInt(highest[block]));
+    }
+
+    /** The lowest that bounds this sum. Rounding to a double keeps the order of sums, and they are compared as doubles. */
+    private static int levelOf(long sum) {
+        int level = Math.max(0, LEVELS_PER_DOUBLING * (Long.SIZE - 1 - Long.numberOfLeadingZeros(sum)) - 2);
+        while (level < UNBOUNDED && SUMS[level] < (double) sum) {
+            level++;
+        }
+        return level;
+    }
+
+    /** The lowest level of a slot whose sum may be above this. */
+    static int leastLevelAbove(double sum) {
+        int level = 0;
+        while (level < UNBOUNDED && SUMS[level] <= sum) {
+            level++;
+        }
+        return level;
+    }
+
+    /** Which of a block's slots have at least this level. */
+    long reaching(int block, int level) {
+        if (block >= highest.length || Byte.toUnsignedInt(highest[block]) < level) {
+            return 0;
+        }
+        // Each byte gets sixteen bits, in which the addition carries into the ninth.
+        long addend = (256L - level) * (LOW_BIT_OF_EACH_BYTE & EVEN_BYTES);
+        long slots = 0;
+        for (int first = 0; first < Long.SIZE; first += Long.BYTES) {
+            long eight = levels.get(Layouts.LONG, (long) block << 6 | first);
+            long even = ((eight & EVEN_BYTES) + addend) >>> Byte.SIZE & EVEN_BYTES;
+            long odd = ((eight >>> Byte.SIZE & EVEN_BYTES) + addend) & ~EVEN_BYTES;
+            slots |= Long.compress(even | odd, LOW_BIT_OF_EACH_BYTE) << first;
+        }
+        return slots;
+    }
+}
