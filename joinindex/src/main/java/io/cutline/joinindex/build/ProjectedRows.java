@@ -1,6 +1,5 @@
 package io.cutline.joinindex.build;
 
-import java.util.function.Consumer;
 import io.cutline.joinindex.slab.Homes;
 import io.cutline.joinindex.slab.Sight;
 import io.cutline.joinindex.slab.Slabs;
@@ -12,6 +11,7 @@ import io.cutline.shard.join.KeyIds;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /**
  * What a projection has for a scan. Its memory is not freed until this is closed, once. Any thread may read it.
@@ -28,7 +28,9 @@ public record ProjectedRows(
         List<Integer> members,
         List<ShardReader> others,
         Map<SharedField, Stored> columns,
-        KeyIds ids, Consumer<Optional<SharedField>> askRanked) implements AutoCloseable {
+        KeyIds ids,
+        Consumer<Optional<SharedField>> askRanked)
+        implements AutoCloseable {
     /** Says what a scan wants of a projection. It is called once that has the readers' writes, and again if homes have moved meanwhile. Empty declines. */
     public interface Search {
         Optional<Sought> in(Homes homes, KeyIds ids);

@@ -119,7 +119,8 @@ final class Projection implements AutoCloseable {
     }
 
     /** Empty if it has none of the readers' shards with these fields and at their numbers, or if it has been closed. */
-    Optional<ProjectedRows> read(List<ShardReader> readers, Set<SharedField> fields, ProjectedRows.Search search, WantedColumns wanted) {
+    Optional<ProjectedRows> read(
+            List<ShardReader> readers, Set<SharedField> fields, ProjectedRows.Search search, WantedColumns wanted) {
         Optional<Map<SharedField, Stored>> columns = columnsFor(readers, fields);
         if (columns.isEmpty()) {
             return Optional.empty();
@@ -151,7 +152,8 @@ final class Projection implements AutoCloseable {
             return Optional.empty();
         }
         List<Integer> theirs = Lists.transform(read, member -> member.number);
-        return held.map(found -> new ProjectedRows(found, sight, theirs, others, columns.get(), ids(), wanted::askRanked));
+        return held.map(
+                found -> new ProjectedRows(found, sight, theirs, others, columns.get(), ids(), wanted::askRanked));
     }
 
     /** Members mostly share one list of columns, which it need look through only once. */

@@ -1,6 +1,5 @@
 package io.cutline.joinindex.build;
 
-import java.util.Optional;
 import io.cutline.joinindex.slab.Aids;
 import io.cutline.joinindex.slab.Stored;
 import io.cutline.shard.column.ColumnCache;
@@ -11,6 +10,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
@@ -51,11 +51,11 @@ final class WantedColumns {
     }
 
     /** Says that a scan wants only the keys with the largest sums of a field or, without one, with the most rows. */
- void askRanked(Optional<SharedField> field) {
- note(ranked, List.of(field), cache.tick());
-}
+    void askRanked(Optional<SharedField> field) {
+        note(ranked, List.of(field), cache.tick());
+    }
 
-/** As {@link #ask}, for another node's scans. They count as too long ago to be told back. */
+    /** As {@link #ask}, for another node's scans. They count as too long ago to be told back. */
     void adopt(Collection<SharedField> fields, Collection<SharedField> compared, Collection<KeyTranslator> links) {
         long then = cache.tick() - TICKS_TOLD;
         fields.forEach(field -> read.merge(field, then, Math::max));
@@ -94,7 +94,7 @@ final class WantedColumns {
         refused.values().removeIf(tick -> cache.tick() - tick > TICKS_REFUSED);
         uncoded.removeIf(column -> !column.equals(Stored.of(column.field())) || !read.containsKey(column.field()));
         filtered.values().removeIf(idle);
- ranked.values().removeIf(idle);
+        ranked.values().removeIf(idle);
         linked.values().removeIf(idle);
         return read.values().removeIf(idle);
     }
@@ -131,7 +131,8 @@ final class WantedColumns {
         return new Aids(
                 filtered.keySet().stream().map(Stored::of).collect(Collectors.toSet()),
                 ranked.keySet().stream().map(field -> field.map(Stored::of)).collect(Collectors.toSet()),
- linked.keySet().stream().flatMap(learner -> learner.filledLink().stream())
+                linked.keySet().stream()
+                        .flatMap(learner -> learner.filledLink().stream())
                         .collect(Collectors.toSet()));
     }
 

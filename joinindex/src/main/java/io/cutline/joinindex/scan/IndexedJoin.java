@@ -91,17 +91,19 @@ final class IndexedJoin implements JoinScanner {
             }
         }
         IndexJoin driving = joins.getFirst();
- boolean givesKeys = driving.givesPlaces() && driving.classes().isPresent();
- query = new SlabQuery(
+        boolean givesKeys = driving.givesPlaces() && driving.classes().isPresent();
+        query = new SlabQuery(
                 coded,
                 filter.residue(),
                 fields,
                 spec.output().stream().map(fields::apply).toList(),
                 spec.output().stream()
-                        .map(column -> keyColumns.contains(column) && !(givesKeys && column == driving.column()) ? keyColumns.indexOf(column)
+                        .map(column -> keyColumns.contains(column) && !(givesKeys && column == driving.column())
+                                ? keyColumns.indexOf(column)
                                 : SlabQuery.sourceOf(fields.apply(column), keys.getFirst()))
                         .toList(),
-                driving.givesPlaces() && !givesKeys, driving.match() == IndexJoin.Match.MEMBER_ONCE ? SlabQuery.Amount.MEMBERS : SlabQuery.Amount.ALL_ROWS);
+                driving.givesPlaces() && !givesKeys,
+                driving.match() == IndexJoin.Match.MEMBER_ONCE ? SlabQuery.Amount.MEMBERS : SlabQuery.Amount.ALL_ROWS);
         need = query.need(keys.getFirst(), keys.subList(1, keys.size()), List.of(), 0, 0);
     }
 
@@ -174,15 +176,19 @@ final class IndexedJoin implements JoinScanner {
         boolean once = join.match() == IndexJoin.Match.ROW_ONCE;
         boolean drives = join.column() == joins.getFirst().column();
         boolean places = learnt.choice().isEmpty() && (join.givesPlaces() || (once && from > 0));
-        Sought.Care care = places ? Sought.Care.PLACES : once || join.givesPlaces() ? Sought.Care.KEYS : Sought.Care.NONE;
+        Sought.Care care =
+                places ? Sought.Care.PLACES : once || join.givesPlaces() ? Sought.Care.KEYS : Sought.Care.NONE;
         Sought sought = new Sought(homes, care, !drives, charge);
         if (learnt.choice().isEmpty()) {
             sought.addNumbers(join, learnt.numbers(), once ? 0 : from, to);
-        } else if (from > 0 || to == 0 || (join.givesPlaces() && !drives) || !sought.addClasses(learnt.choice().get())) {
+        } else if (from > 0
+                || to == 0
+                || (join.givesPlaces() && !drives)
+                || !sought.addClasses(learnt.choice().get())) {
             return Optional.empty();
         }
         boolean readsRows = drives && join.match() != IndexJoin.Match.MEMBER_ONCE;
- return Optional.of(once ? sought.firstsFrom(from) : readsRows ? sought.sorted() : sought);
+        return Optional.of(once ? sought.firstsFrom(from) : readsRows ? sought.sorted() : sought);
     }
 
     /** Null if the projection does not hold some join's key by the ids that were learnt. */

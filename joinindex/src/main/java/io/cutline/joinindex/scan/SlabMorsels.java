@@ -9,7 +9,6 @@ import io.cutline.core.memory.Reservation;
 import io.cutline.joinindex.build.ProjectedRows;
 import io.cutline.joinindex.slab.LearntNumbers;
 import io.cutline.joinindex.slab.Stored;
-import io.cutline.joinindex.slab.Tally;
 import io.cutline.shard.Scanner;
 import io.cutline.shard.column.SharedField;
 import io.cutline.shard.join.IndexJoin;
@@ -104,13 +103,18 @@ final class SlabMorsels implements Morsels {
 
     @Override
     public Optional<Totaller> totaller(Totaller.Request request, MemoryAccount memory) {
-        int by = request.groupBy().isPresent() ? query.tags().get(request.groupBy().getAsInt()) : SlabQuery.KEY;
+        int by = request.groupBy().isPresent()
+                ? query.tags().get(request.groupBy().getAsInt())
+                : SlabQuery.KEY;
         SlabTotaller.Grouping grouping = request.groupBy().isEmpty()
                 ? SlabTotaller.Grouping.NONE
-                : by == SlabQuery.KEY ? SlabTotaller.Grouping.KEY : by == 0 && query.givesPlaces() ? SlabTotaller.Grouping.PLACE : SlabTotaller.Grouping.TAG;
+                : by == SlabQuery.KEY
+                        ? SlabTotaller.Grouping.KEY
+                        : by == 0 && query.givesPlaces() ? SlabTotaller.Grouping.PLACE : SlabTotaller.Grouping.TAG;
         if (query.oneRowEach()
                 || by == SlabQuery.STORED
-                || (grouping == SlabTotaller.Grouping.KEY && !(join.givesPlaces() && join.classes().isPresent()))
+                || (grouping == SlabTotaller.Grouping.KEY
+                        && !(join.givesPlaces() && join.classes().isPresent()))
                 || request.summed().stream().anyMatch(column -> query.tags().get(column) != SlabQuery.STORED)) {
             return Optional.empty();
         }

@@ -81,11 +81,11 @@ final class SlabScan {
     }
 
     /** Whether it may give a row more than once for one member. */
- boolean hasFurtherJoins() {
- return !further.isEmpty();
-}
+    boolean hasFurtherJoins() {
+        return !further.isEmpty();
+    }
 
-/** As {@link FurtherJoins#tags}. */
+    /** As {@link FurtherJoins#tags}. */
     int[] furtherTags(int join) {
         return further.tags(join);
     }

@@ -1,26 +1,26 @@
 package io.cutline.joinindex.scan;
 
-import io.cutline.core.memory.MemoryAccount;
-import io.cutline.joinindex.slab.Stored;
-import io.cutline.joinindex.build.ProjectedRows;
-import org.apache.lucene.internal.hppc.IntArrayList;
-import io.cutline.shard.column.Dictionary;
-import io.cutline.core.data.ObjectVector;
-import io.cutline.core.data.CodedText;
-import io.cutline.core.data.Vector;
 import io.cutline.core.data.Batch;
+import io.cutline.core.data.CodedText;
+import io.cutline.core.data.ObjectVector;
 import io.cutline.core.data.Type;
+import io.cutline.core.data.Vector;
 import io.cutline.core.data.VectorBuilder;
+import io.cutline.core.memory.MemoryAccount;
+import io.cutline.joinindex.build.ProjectedRows;
 import io.cutline.joinindex.slab.Probe;
+import io.cutline.joinindex.slab.Stored;
 import io.cutline.joinindex.slab.TagTable;
 import io.cutline.joinindex.slab.Tally;
 import io.cutline.joinindex.slab.Wanted;
+import io.cutline.shard.column.Dictionary;
 import io.cutline.shard.join.Totaller;
 import io.cutline.shard.scan.Scan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntUnaryOperator;
+import org.apache.lucene.internal.hppc.IntArrayList;
 
 /**
  * Totals the rows of slabs by one join's tag, or by the driving join's members. A tag's group is that plus one, which leaves 0 for NULL.
@@ -42,9 +42,9 @@ final class SlabTotaller implements Totaller, SlabScan.Matches {
     private final List<List<SlabScan.Work>> morsels;
     private final Tally tally;
     private final ProjectedRows projected;
- private final List<Stored> summed;
- private final Grouping grouping;
- private final int columns;
+    private final List<Stored> summed;
+    private final Grouping grouping;
+    private final int columns;
     private final int join;
     private final boolean byMember;
     private final int[] groups = new int[Scan.RUN_ROWS];
@@ -52,7 +52,13 @@ final class SlabTotaller implements Totaller, SlabScan.Matches {
 
     /** @param join the one by whose tags it groups, if it does */
     SlabTotaller(
-            SlabScan scan, List<List<SlabScan.Work>> morsels, ProjectedRows projected, List<Stored> summed, Grouping grouping, int join, MemoryAccount memory) {
+            SlabScan scan,
+            List<List<SlabScan.Work>> morsels,
+            ProjectedRows projected,
+            List<Stored> summed,
+            Grouping grouping,
+            int join,
+            MemoryAccount memory) {
         this.scan = scan;
         this.morsels = morsels;
         this.projected = projected;
@@ -178,7 +184,7 @@ final class SlabTotaller implements Totaller, SlabScan.Matches {
 
         private void add(int group, int tag) {
             tags.add(tag);
-numbers.getFirst().addLong(tally.rows(group));
+            numbers.getFirst().addLong(tally.rows(group));
             for (int column = 0; column < columns; column++) {
                 numbers.get(1 + 2 * column).addLong(tally.count(group, column));
                 numbers.get(2 + 2 * column).addLong(tally.sum(group, column));

@@ -21,7 +21,7 @@ final class AddressTable {
 
     private static final int FAR_BELOW = -1 << 20;
 
- private final int positionBits;
+    private final int positionBits;
 
     /** By id, plus one, and with a sign. */
     private volatile int[] addresses = {};

@@ -46,7 +46,8 @@ final class Ceilings {
             for (long left = run.withRows(block); left != 0; left &= left - 1) {
                 long sum = 0;
                 do {
-                    long value = column == null ? 1 : column.isNull(row) ? Long.MAX_VALUE : Math.max(0, column.get(row));
+                    long value =
+                            column == null ? 1 : column.isNull(row) ? Long.MAX_VALUE : Math.max(0, column.get(row));
                     sum = sum + value < 0 ? Long.MAX_VALUE : sum + value;
                     row++;
                 } while (row < end && (run.firsts(row >>> 6) >>> row & 1) == 0);

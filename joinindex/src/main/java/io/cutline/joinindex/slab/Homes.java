@@ -151,11 +151,11 @@ public final class Homes {
     }
 
     void read(int[] ids, int first, long bits, AddressTable.Stretches out) {
- homes.read(ids, first, bits, out);
-}
+        homes.read(ids, first, bits, out);
+    }
 
-/** {@link #NONE} if it has none. */
- int copyOf(int id) {
+    /** {@link #NONE} if it has none. */
+    int copyOf(int id) {
         return copied.has(id) ? copies.get(id) : NONE;
     }
 

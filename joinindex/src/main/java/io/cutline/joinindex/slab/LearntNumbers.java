@@ -52,11 +52,11 @@ public final class LearntNumbers {
     }
 
     /** By number, for those so far. The caller must not change them. */
- int[] ids() {
- return ids;
-}
+    int[] ids() {
+        return ids;
+    }
 
-/** The ids of the numbers from one up to another, as ints. */
+    /** The ids of the numbers from one up to another, as ints. */
     public MemorySegment ids(int from, int to) {
         return MemorySegment.ofArray(ids).asSlice(4L * from, 4L * (to - from));
     }

@@ -1,11 +1,11 @@
 package io.cutline.joinindex.slab;
 
-import java.util.Optional;
 import io.cutline.core.memory.ChildPool;
 import io.cutline.shard.column.Codes;
 import java.lang.foreign.MemorySegment;
 import java.util.BitSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
@@ -141,14 +141,14 @@ final class Run {
 
     /** Null if it has none. */
     Ceilings ceilings(Optional<Stored> column) {
- return ceilings.get(column);
-}
+        return ceilings.get(column);
+    }
 
-private boolean lacksCeilings(Optional<Stored> column) {
- return !ceilings.containsKey(column) && (column.isEmpty() || table.codes(column.get()) != null);
-}
+    private boolean lacksCeilings(Optional<Stored> column) {
+        return !ceilings.containsKey(column) && (column.isEmpty() || table.codes(column.get()) != null);
+    }
 
-/** Null if it has none. Otherwise the caller closes their memory. */
+    /** Null if it has none. Otherwise the caller closes their memory. */
     LinkedHomes retain(Link link) {
         LinkedHomes homes = links.get(link);
         return homes != null && homes.memory().tryRetain() ? homes : null;
@@ -157,7 +157,8 @@ private boolean lacksCeilings(Optional<Stored> column) {
     boolean has(Aids aids) {
         return aids.filtered().stream().allMatch(column -> table.codes(column) == null || planes.containsKey(column))
                 && aids.links().stream().allMatch(link -> table.codes(link.column()) == null || links.containsKey(link))
-                && aids.ranked().stream().noneMatch(this::lacksCeilings) && aids.links().containsAll(links.keySet());
+                && aids.ranked().stream().noneMatch(this::lacksCeilings)
+                && aids.links().containsAll(links.keySet());
     }
 
     /** Makes the aids that it lacks, and frees the links that are not among them. The caller has retained its memory. */
@@ -169,11 +170,11 @@ private boolean lacksCeilings(Optional<Stored> column) {
             }
         }
         for (Optional<Stored> column : aids.ranked()) {
- if (lacksCeilings(column)) {
- ceilings.put(column, Ceilings.of(column.map(table::codes).orElse(null), this, checkpoint));
-}
-}
- for (Link link : aids.links()) {
+            if (lacksCeilings(column)) {
+                ceilings.put(column, Ceilings.of(column.map(table::codes).orElse(null), this, checkpoint));
+            }
+        }
+        for (Link link : aids.links()) {
             if (table.codes(link.column()) != null && !links.containsKey(link)) {
                 links.put(link, follow(link, pool, checkpoint));
             }

@@ -14,7 +14,7 @@ import org.apache.lucene.internal.hppc.IntIntHashMap;
 /** What a scan wants of each slab: its members, at the slots that have their keys' rows. One thread adds them. */
 public final class Sought {
     private static final int MEMBERS_AT_ONCE = 256;
- private static final int WORDS_AT_ONCE = 128;
+    private static final int WORDS_AT_ONCE = 128;
 
     /** What a scan needs of its members beside their codes. */
     public enum Care {
@@ -70,7 +70,7 @@ public final class Sought {
      */
     public Sought addNumbers(IndexJoin join, List<LearntNumbers> learnt, int from, int to) {
         List<NumberSet> sets = join.sets();
- Opener opener = new Opener(from, to);
+        Opener opener = new Opener(from, to);
         for (int i = 0, place = 0; i < sets.size(); place += sets.get(i++).size()) {
             if (Math.max(place, from) < Math.min(place + sets.get(i).size(), to)) {
                 opener.open(sets.get(i), learnt.get(i).ids(), join.codeBases()[i], place);
@@ -96,7 +96,8 @@ public final class Sought {
         private int codeBase;
         private int place;
 
-        // The words that are yet to be looked up. Their codes and first places are where those of single members would be.
+        // The words that are yet to be looked up. Their codes and first places are where those of single members would
+        // be.
         private final int[] blocks = new int[WORDS_AT_ONCE];
         private final long[] words = new long[WORDS_AT_ONCE];
         private int count;
@@ -154,7 +155,10 @@ public final class Sought {
             int first = places[current];
             places[current] += Long.bitCount(bits);
             if (zero < -Long.SIZE) {
-                addAt(withoutHome(idOfNumber[blocks[current] << 6 | Long.numberOfTrailingZeros(bits)], first), codes[current], first);
+                addAt(
+                        withoutHome(idOfNumber[blocks[current] << 6 | Long.numberOfTrailingZeros(bits)], first),
+                        codes[current],
+                        first);
                 return;
             }
             long low = bits << zero;
@@ -265,7 +269,7 @@ public final class Sought {
         for (Wanted wanted : bySlab) {
             if (wanted != null) {
                 wanted.sort(true);
- wanted.visitRepeats(0, (handle, _) -> wanted.leaveOut(handle >>> 6, 1L << handle));
+                wanted.visitRepeats(0, (handle, _) -> wanted.leaveOut(handle >>> 6, 1L << handle));
             }
         }
         for (Wanted wanted : bySlab) {
@@ -287,10 +291,10 @@ public final class Sought {
             }
         }
         for (Wanted own : bySlab) {
- if (own != null && care == Care.PLACES) {
- Wanted wanted = own.fresh();
- wanted.sort(true);
- wanted.visitRepeats(
+            if (own != null && care == Care.PLACES) {
+                Wanted wanted = own.fresh();
+                wanted.sort(true);
+                wanted.visitRepeats(
                         fromPlace,
                         (handle, first) ->
                                 pairs.add((long) wanted.place(handle) << Integer.SIZE | wanted.place(first)));

@@ -1,13 +1,10 @@
 package io.cutline.joinindex.slab;
 
-import java.util.Optional;
 import io.cutline.shard.join.NoRoomException;
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
-import org.apache.lucene.internal.hppc.IntIntHashMap;
-import org.apache.lucene.internal.hppc.IntLongHashMap;
 
 /**
  * What a scan wants of one slab, as <i>entries</i>: some slots of one block, for members that have one code and, if those matter,
@@ -137,10 +134,10 @@ public final class Wanted {
             slots[at] = before.slots[entry];
             codes[at] = before.codes[entry];
             firstPlaces[at] = before.firstPlaces[entry];
-}
- for (int entry = 0; done != null && entry < count; entry++) {
- done[positions[entry]] = before.done[entry];
-}
+        }
+        for (int entry = 0; done != null && entry < count; entry++) {
+            done[positions[entry]] = before.done[entry];
+        }
     }
 
     /** The slots of an entry whose rows are still wanted. */
@@ -175,12 +172,12 @@ public final class Wanted {
     public void readIds(int[] handles, int size, int[] into) {
         for (int i = 0; i < size; i++) {
             into[i] = idOf(handles[i]);
-}
-}
+        }
+    }
 
-private int idOf(int handle) {
- return keys.id(blocks[handle >>> 6] << 6 | (handle & 63));
-}
+    private int idOf(int handle) {
+        return keys.id(blocks[handle >>> 6] << 6 | (handle & 63));
+    }
 
     /** Keeps, in place, the first row that each member is given, and counts them. Its other rows are then not wanted. */
     public int keepFirsts(int[] rows, int[] handles, int size) {
@@ -310,11 +307,17 @@ private int idOf(int handle) {
         for (int first = 0, end; first < count; first = end) {
             end = endOfBlock(first);
             int block = blocks[first];
-            long may = ceilings.reaching(block, level) | inTail[Math.min(block, inTail.length - 1)] | repeatedAmong(first, end);
+            long may = ceilings.reaching(block, level)
+                    | inTail[Math.min(block, inTail.length - 1)]
+                    | repeatedAmong(first, end);
             for (int entry = first; entry < end && may != 0; entry++) {
                 // Each alone, so that it keeps its place.
                 for (long left = open(entry) & may; left != 0; left &= left - 1) {
-                    some.add(block, Long.lowestOneBit(left), codes[entry], place(entry << 6 | Long.numberOfTrailingZeros(left)));
+                    some.add(
+                            block,
+                            Long.lowestOneBit(left),
+                            codes[entry],
+                            place(entry << 6 | Long.numberOfTrailingZeros(left)));
                 }
             }
         }
@@ -385,7 +388,8 @@ private int idOf(int handle) {
             while (firsts[lastEntry + 1] <= rank) {
                 lastEntry++;
             }
-            return lastEntry << 6 | Long.numberOfTrailingZeros(Long.expand(1L << (rank - firsts[lastEntry]), slots[lastEntry]));
+            return lastEntry << 6
+                    | Long.numberOfTrailingZeros(Long.expand(1L << (rank - firsts[lastEntry]), slots[lastEntry]));
         }
 
         /** The place of a rank, which is no lower than the one before. */

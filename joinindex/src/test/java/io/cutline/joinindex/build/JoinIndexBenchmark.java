@@ -1,8 +1,5 @@
 package io.cutline.joinindex.build;
 
-import io.cutline.joinindex.classes.ClassFollower;
-import io.cutline.shard.numbering.ClassChanges;
-import io.cutline.shard.numbering.ClassPage;
 import static io.cutline.joinindex.build.MadeUpData.NONE;
 import static io.cutline.joinindex.build.MadeUpDigests.digestOf;
 import static io.cutline.joinindex.build.MadeUpDigests.total;
@@ -20,6 +17,7 @@ import io.cutline.core.memory.MemoryPool;
 import io.cutline.core.memory.MemoryUse;
 import io.cutline.joinindex.build.MadeUpJoins.Kind;
 import io.cutline.joinindex.build.MadeUpJoins.Query;
+import io.cutline.joinindex.classes.ClassFollower;
 import io.cutline.joinindex.scan.IndexedJoins;
 import io.cutline.joinindex.slab.Aids;
 import io.cutline.joinindex.slab.LearntNumbers;
@@ -40,14 +38,18 @@ import io.cutline.shard.join.Morsels;
 import io.cutline.shard.join.NumberSource;
 import io.cutline.shard.join.Readiness;
 import io.cutline.shard.join.Totaller;
+import io.cutline.shard.numbering.ClassChanges;
+import io.cutline.shard.numbering.ClassPage;
 import io.cutline.shard.numbering.Extent;
 import io.cutline.shard.numbering.KeysByNumber;
 import io.cutline.shard.numbering.NumberSet;
 import io.cutline.shard.numbering.Renumbering;
 import io.cutline.shard.part.LiveShard;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -61,6 +63,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -73,6 +76,7 @@ import java.util.function.BiFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import jdk.jfr.Recording;
 import org.apache.lucene.util.IOUtils;
 import org.apache.lucene.util.LongHeap;
 
@@ -85,7 +89,7 @@ import org.apache.lucene.util.LongHeap;
  * <p>It needs a heap of 14 GB and 7 GB beside that. {@code -Dscale=10} shrinks it, {@code -Dunordered=true} numbers in no useful
  * order, {@code -Dclasses=false} lays rows out without classes, {@code -Dunmoved} gives the minutes of supplier writes since the build,
  * {@code -Ddrift} gives the minutes of supplier writes, {@code -Dunmerged} those of order writes, {@code -Dbrief=true} leaves out the open loops,
- * {@code -Dunaided=true} also times runs without their aids, and {@code -Dfolder} also times saving there and reading back.
+ * {@code -Dprofile} names a folder for flight recordings, {@code -Dunaided=true} also times runs without their aids, and {@code -Dfolder} also times saving there and reading back.
  */
 final class JoinIndexBenchmark {
     private static final UUID INDEX = new UUID(1, 1);
@@ -94,10 +98,10 @@ final class JoinIndexBenchmark {
 
     private static final boolean BY_CLASSES = Boolean.parseBoolean(System.getProperty("classes", "true"));
 
-/** Of each shard, about two seconds of them. */
- private static final int UNFOLDED_WRITES = 32 / MadeUpData.SCALE;
+    /** Of each shard, about two seconds of them. */
+    private static final int UNFOLDED_WRITES = 32 / MadeUpData.SCALE;
 
- private record Request(Query query, List<IndexJoin> joins, long digest) {}
+    private record Request(Query query, List<IndexJoin> joins, long digest) {}
 
     private record Written(long name, int status) {}
 
@@ -186,8 +190,11 @@ final class JoinIndexBenchmark {
             measure("without planes or stored homes", requests);
         }
         timed("planes and stored homes", () -> {
-            requests.stream().filter(request -> request.query().kind() == Kind.TOP).limit(1).forEach(this::answer);
- demand.keeper.aid(crew);
+            requests.stream()
+                    .filter(request -> request.query().kind() == Kind.TOP)
+                    .limit(1)
+                    .forEach(this::answer);
+            demand.keeper.aid(crew);
             return slabs;
         });
         print(
@@ -203,14 +210,15 @@ final class JoinIndexBenchmark {
                 demand.keeper.projection().orElseThrow().heapBytes() >> 20);
         measure("as a node has it", requests);
         measureNewest(requests);
- if (BY_CLASSES) {
- measure("all by numbers", byNumbers);
- measureNewest(byNumbers);
-}
+        if (BY_CLASSES) {
+            measure("all by numbers", byNumbers);
+            measureNewest(byNumbers);
+        }
+        Optional.ofNullable(System.getProperty("profile")).ifPresent(folder -> profile(Path.of(folder), requests));
         if (Boolean.getBoolean("brief")) {
- return;
-}
- tasks = List.of(cut.subList(0, SHARDS / 3), cut.subList(SHARDS / 3, SHARDS));
+            return;
+        }
+        tasks = List.of(cut.subList(0, SHARDS / 3), cut.subList(SHARDS / 3, SHARDS));
         measure("as two tasks, for a third of the shards and for the rest", requests);
         tasks = List.of(cut);
 
@@ -230,17 +238,24 @@ final class JoinIndexBenchmark {
                 .flatMap(List::stream)
                 .toList();
         joins.forEach(join -> followerOf(join).notice(join.classes().orElseThrow()));
-        joins.forEach(join -> followerOf(join).choose(join.classes().orElseThrow(), true).orElseThrow());
+        joins.forEach(join ->
+                followerOf(join).choose(join.classes().orElseThrow(), true).orElseThrow());
         return demand;
     }
 
     private ClassFollower followerOf(IndexJoin join) {
-        return (join.column() == 0 ? demand.learner : demand.wanted.links().iterator().next()).follower();
+        return (join.column() == 0
+                        ? demand.learner
+                        : demand.wanted.links().iterator().next())
+                .follower();
     }
 
     /** The largest sums by key are checked against the same scan without bounds. */
     private Request byClasses(Request request) {
-        List<IndexJoin> joins = request.query().byClasses(suppliers, buyers, 0).filter(_ -> BY_CLASSES).orElse(request.joins());
+        List<IndexJoin> joins = request.query()
+                .byClasses(suppliers, buyers, 0)
+                .filter(_ -> BY_CLASSES)
+                .orElse(request.joins());
         if (!givesKeys(joins)) {
             return new Request(request.query(), joins, request.digest());
         }
@@ -276,12 +291,17 @@ final class JoinIndexBenchmark {
             @Override
             public CompletableFuture<List<Optional<ClassPage>>> pages(Subject subject, List<PageWanted> wanted) {
                 MadeUpClasses classes = (subject.origin().equals(suppliers.origin) ? suppliers : buyers).classes;
-                return CompletableFuture.completedFuture(wanted.stream().map(page -> Optional.of(classes.page(subject, page.shard()))).toList());
+                return CompletableFuture.completedFuture(wanted.stream()
+                        .map(page -> Optional.of(classes.page(subject, page.shard())))
+                        .toList());
             }
 
             @Override
-            public CompletableFuture<List<Optional<ClassChanges>>> changes(Subject subject, List<ChangesWanted> wanted) {
-                return CompletableFuture.completedFuture(wanted.stream().map(some -> Optional.of(suppliers.classes.changes(subject, some))).toList());
+            public CompletableFuture<List<Optional<ClassChanges>>> changes(
+                    Subject subject, List<ChangesWanted> wanted) {
+                return CompletableFuture.completedFuture(wanted.stream()
+                        .map(some -> Optional.of(suppliers.classes.changes(subject, some)))
+                        .toList());
             }
 
             @Override
@@ -401,7 +421,8 @@ final class JoinIndexBenchmark {
     /** On as many threads as the caller's task can have. */
     private void answer(Request request) {
         if (givesKeys(request.joins())) {
-            try (Morsels morsels = open(request.query().spec(), request.joins(), cut).orElseThrow()) {
+            try (Morsels morsels =
+                    open(request.query().spec(), request.joins(), cut).orElseThrow()) {
                 require(request, MadeUpDigests.largest(morsels, true));
                 return;
             }
@@ -430,10 +451,10 @@ final class JoinIndexBenchmark {
             digest.add(digestOf(word, matched.get(word)));
         }
         require(request, digest.sum());
-}
+    }
 
- private static void require(Request request, long digest) {
- if (digest != request.digest()) {
+    private static void require(Request request, long digest) {
+        if (digest != request.digest()) {
             throw new AssertionError("a wrong answer to " + request.query());
         }
     }
@@ -465,6 +486,26 @@ final class JoinIndexBenchmark {
                                         kind.getValue().getAverage(),
                                         kind.getValue().getMax()))
                         .collect(Collectors.joining(", ")));
+    }
+
+    /** Records each kind by itself, in a file of its name. */
+    private void profile(Path folder, List<Request> requests) {
+        Map<String, Runnable> kinds = new TreeMap<>(Map.of("NEWEST", () -> measureNewest(requests)));
+        requests.stream()
+                .collect(Collectors.groupingBy(request -> request.query().kind()))
+                .forEach((kind, some) -> kinds.put(kind.name(), () -> some.forEach(this::answer)));
+        kinds.forEach((name, work) -> {
+            try (Recording recording = new Recording()) {
+                recording.enable("jdk.ExecutionSample").withPeriod(Duration.ofMillis(1));
+                recording.start();
+                for (long start = System.nanoTime(); System.nanoTime() - start < 2e9; ) {
+                    work.run();
+                }
+                recording.dump(folder.resolve(name + ".jfr"));
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
     }
 
     /** The newest rows of {@code spend}'s suppliers, by a sort with a bound. They are checked against the same scan without one. */

@@ -39,7 +39,8 @@ final class MadeUpClasses {
         this.origin = origin;
         this.valueCounts = valueCounts;
         first = Arrays.stream(origin.columns).map(int[]::clone).toArray(int[][]::new);
-        Arrays.setAll(first, shard -> Arrays.copyOf(first[shard], origin.extent(shard).count()));
+        Arrays.setAll(
+                first, shard -> Arrays.copyOf(first[shard], origin.extent(shard).count()));
         logs = Stream.<List<Change>>generate(ArrayList::new).limit(first.length).toList();
         seqNos = new long[first.length];
     }
@@ -64,7 +65,8 @@ final class MadeUpClasses {
                 columns.stream().map(_ -> CODES).toList(),
                 columns.stream()
                         .map(column -> Arrays.stream(packed)
-                                .map(all -> MadeUpOrigin.column(all, column.name().charAt(1) - '0'))
+                                .map(all ->
+                                        MadeUpOrigin.column(all, column.name().charAt(1) - '0'))
                                 .toArray())
                         .toList());
     }
@@ -84,7 +86,11 @@ final class MadeUpClasses {
             }
         }
         return new ClassPage(
-                origin.extent(shard), 0, 0, runs.build().toArray(), rows(subject.columns(), classes.build().toArray()));
+                origin.extent(shard),
+                0,
+                0,
+                runs.build().toArray(),
+                rows(subject.columns(), classes.build().toArray()));
     }
 
     /** Only for an origin whose keys are domains. */
@@ -98,7 +104,11 @@ final class MadeUpClasses {
                 wanted.throughSeqNo(),
                 some.stream().mapToLong(Change::seqNo).toArray(),
                 joins,
-                Vector.of(Type.TEXT, some.stream().<Object>map(change -> MadeUpData.spell(change.key)).toList()),
+                Vector.of(
+                        Type.TEXT,
+                        some.stream()
+                                .<Object>map(change -> MadeUpData.spell(change.key))
+                                .toList()),
                 rows(subject.columns(), some.stream().mapToInt(Change::columns).toArray()));
     }
 
@@ -121,7 +131,8 @@ final class MadeUpClasses {
             axes.add(new PassingClasses.Axis(
                     column(tagged), CODES.subList(0, valueCounts[tagged]), true, valueCounts[tagged]));
         }
-        long[] cut = Arrays.stream(seqNos).map(last -> Math.max(0, last - writesAgo)).toArray();
+        long[] cut =
+                Arrays.stream(seqNos).map(last -> Math.max(0, last - writesAgo)).toArray();
         var none = new ChangedKeys(Vector.of(origin.origin.key().type(), List.of()), new int[0]);
         return new ClassSet(new PassingClasses(axes, List.of(new PassingClasses.Box(sides))), 0, cut, cut, none, 1, 1);
     }

@@ -36,9 +36,9 @@ final class MadeUpData {
 
     private static final int SUPPLIER_WRITES = Integer.getInteger("drift", 60) * 60_000 / SCALE;
     /** The last of those come after the build. A slab is sorted again about every eight minutes. */
- private static final int UNMOVED_WRITES = 1 + Integer.getInteger("unmoved", 4) * 60_000 / SCALE;
+    private static final int UNMOVED_WRITES = 1 + Integer.getInteger("unmoved", 4) * 60_000 / SCALE;
 
- private static final int SUPPLIER_IDS = SUPPLIERS + SUPPLIER_WRITES / 50 + 1;
+    private static final int SUPPLIER_IDS = SUPPLIERS + SUPPLIER_WRITES / 50 + 1;
     private static final int UNKNOWN_DOMAINS = 5000;
     static final int DOMAINS = SUPPLIER_IDS + UNKNOWN_DOMAINS;
 
@@ -104,9 +104,9 @@ final class MadeUpData {
                 domain -> spell(domain).getBytes(StandardCharsets.UTF_8));
         for (int n = 0; n < SUPPLIER_WRITES; n++) {
             if (n == Math.max(0, SUPPLIER_WRITES - UNMOVED_WRITES)) {
- origin.classes = new MadeUpClasses(origin, 40, 50, 2, 41);
-}
- MadeUpOrigin.Document old = supplier(n % 50 == 0 ? SUPPLIERS + n / 50 : below(SUPPLIERS, n, 9));
+                origin.classes = new MadeUpClasses(origin, 40, 50, 2, 41);
+            }
+            MadeUpOrigin.Document old = supplier(n % 50 == 0 ? SUPPLIERS + n / 50 : below(SUPPLIERS, n, 9));
             int columns = switch (n % 50) {
                 case 0, 2 -> old.columns();
                 case 1 -> NONE;
@@ -134,15 +134,18 @@ final class MadeUpData {
     }
 
     static MadeUpOrigin buyers(Column key) {
-        var origin = new MadeUpOrigin(key, 8,
+        var origin = new MadeUpOrigin(
+                key,
+                8,
                 BUYERS,
                 id -> new MadeUpOrigin.Document(id, id, buyerColumns(id)),
                 ORDERED,
                 id -> ByteBuffer.allocate(Long.BYTES)
                         .order(ByteOrder.LITTLE_ENDIAN)
-                        .putLong(id).array());
- origin.classes = new MadeUpClasses(origin, 3, 8);
- return origin;
+                        .putLong(id)
+                        .array());
+        origin.classes = new MadeUpClasses(origin, 3, 8);
+        return origin;
     }
 
     /** By Zipf 0.9. */

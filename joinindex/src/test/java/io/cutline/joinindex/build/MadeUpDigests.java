@@ -1,22 +1,22 @@
 package io.cutline.joinindex.build;
 
-import java.util.stream.IntStream;
-import java.util.Arrays;
-import org.apache.lucene.util.LongHeap;
 import io.cutline.core.data.Batch;
 import io.cutline.core.data.LongVector;
 import io.cutline.shard.join.Morsels;
 import io.cutline.shard.join.Totaller;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Queue;
+import java.util.stream.IntStream;
+import org.apache.lucene.util.LongHeap;
 
 /** Digests what a join index gives, as {@link MadeUpJoins} does what plain loops find. */
 final class MadeUpDigests {
     private static final int KEPT = 100;
 
- private MadeUpDigests() {}
+    private MadeUpDigests() {}
 
     /** Of 64 places. Their sum is found bit by bit. */
     static long digestOf(int word, long places) {
@@ -50,10 +50,14 @@ final class MadeUpDigests {
      */
     static long largest(Morsels morsels, boolean bounded) {
         LongHeap largest = new LongHeap(KEPT);
-        Totaller totaller = morsels.totaller(new Totaller.Request(OptionalInt.of(0), List.of(1)), _ -> {}).orElseThrow();
+        Totaller totaller = morsels.totaller(new Totaller.Request(OptionalInt.of(0), List.of(1)), _ -> {})
+                .orElseThrow();
         for (int morsel = 0; morsel < morsels.count(); morsel++) {
             double above = !bounded ? Double.NEGATIVE_INFINITY : largest.size() < KEPT ? 0 : (double) largest.top();
-            Arrays.stream(((LongVector) totaller.total(morsel, above).orElseThrow().column(3)).values()).forEach(largest::insertWithOverflow);
+            Arrays.stream(((LongVector)
+                                    totaller.total(morsel, above).orElseThrow().column(3))
+                            .values())
+                    .forEach(largest::insertWithOverflow);
         }
         return IntStream.rangeClosed(1, largest.size()).mapToLong(largest::get).sum();
     }

@@ -1,8 +1,5 @@
 package io.cutline.joinindex.build;
 
-import io.cutline.shard.numbering.ClassSet;
-import java.util.Map;
-import java.util.Optional;
 import static io.cutline.joinindex.build.MadeUpData.NONE;
 import static io.cutline.joinindex.build.MadeUpOrigin.column;
 
@@ -13,9 +10,12 @@ import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.Op;
 import io.cutline.shard.ScanSpec;
 import io.cutline.shard.join.IndexJoin;
+import io.cutline.shard.numbering.ClassSet;
 import io.cutline.shard.numbering.NumberSet;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
@@ -116,11 +116,18 @@ final class MadeUpJoins {
             }
             Map<Integer, int[]> ranges = kind == Kind.TOP
                     ? Map.of(MadeUpData.CATEGORY, new int[] {value, value}, MadeUpData.VERIFIED, new int[] {1, 1})
-                    : Map.of(MadeUpData.COUNTRY, new int[] {value, value}, MadeUpData.RATING, new int[] {30 + 5 * (n % 4), 50});
-            ClassSet members = suppliers.classes.select(ranges, kind == Kind.SPEND ? MadeUpData.CATEGORY : NONE, writesAgo);
+                    : Map.of(MadeUpData.COUNTRY, new int[] {value, value}, MadeUpData.RATING, new int[] {
+                        30 + 5 * (n % 4), 50
+                    });
+            ClassSet members =
+                    suppliers.classes.select(ranges, kind == Kind.SPEND ? MadeUpData.CATEGORY : NONE, writesAgo);
             var first = new IndexJoin(0, suppliers.origin, members, kind == Kind.TOP, IndexJoin.Match.PAIRS);
-            ClassSet tier = buyers.classes.select(Map.of(MadeUpData.TIER, new int[] {n % 3, n % 3}), MadeUpData.REGION, 0);
-            return Optional.of(kind == Kind.THREEWAY ? List.of(first, new IndexJoin(2, buyers.origin, tier, false, IndexJoin.Match.PAIRS)) : List.of(first));
+            ClassSet tier =
+                    buyers.classes.select(Map.of(MadeUpData.TIER, new int[] {n % 3, n % 3}), MadeUpData.REGION, 0);
+            return Optional.of(
+                    kind == Kind.THREEWAY
+                            ? List.of(first, new IndexJoin(2, buyers.origin, tier, false, IndexJoin.Match.PAIRS))
+                            : List.of(first));
         }
 
         List<IndexJoin> joins(MadeUpOrigin suppliers, MadeUpOrigin buyers) {

@@ -36,9 +36,9 @@ final class MadeUpOrigin {
     final int[][] columns;
 
     /** Null until it logs its changes. */
- MadeUpClasses classes;
+    MadeUpClasses classes;
 
- private final int[] counts;
+    private final int[] counts;
     private final int[] numberOfId;
     private final IntFunction<byte[]> spelling;
     private final KnownNumbers[] known;
@@ -90,7 +90,12 @@ final class MadeUpOrigin {
         int shard = document.id() % counts.length;
         int number = numberOfId[document.id()];
         if (classes != null) {
-            classes.log(shard, number == NONE ? NONE : keys[shard][number], number == NONE ? NONE : columns[shard][number], document.key(), document.columns());
+            classes.log(
+                    shard,
+                    number == NONE ? NONE : keys[shard][number],
+                    number == NONE ? NONE : columns[shard][number],
+                    document.key(),
+                    document.columns());
         }
         if (number == NONE || keys[shard][number] != document.key()) {
             if (number != NONE) {
