@@ -238,8 +238,12 @@ final class JoinIndexBenchmark {
                 .flatMap(List::stream)
                 .toList();
         joins.forEach(join -> followerOf(join).notice(join.classes().orElseThrow()));
-        joins.forEach(join ->
-                followerOf(join).choose(join.classes().orElseThrow(), true).orElseThrow());
+        if (!joins.stream()
+                .allMatch(join -> followerOf(join)
+                        .choose(join.classes().orElseThrow(), true)
+                        .isPresent())) {
+            throw new IllegalStateException("the classes were not learnt");
+        }
         return demand;
     }
 
@@ -490,7 +494,7 @@ final class JoinIndexBenchmark {
 
     /** Records each kind by itself, in a file of its name. */
     private void profile(Path folder, List<Request> requests) {
-        Map<String, Runnable> kinds = new TreeMap<>(Map.of("NEWEST", () -> measureNewest(requests)));
+        Map<String, Runnable> kinds = new TreeMap<>(Map.of("NEWEST", newestOf(requests)));
         requests.stream()
                 .collect(Collectors.groupingBy(request -> request.query().kind()))
                 .forEach((kind, some) -> kinds.put(kind.name(), () -> some.forEach(this::answer)));
@@ -509,7 +513,7 @@ final class JoinIndexBenchmark {
     }
 
     /** The newest rows of {@code spend}'s suppliers, by a sort with a bound. They are checked against the same scan without one. */
-    private void measureNewest(List<Request> requests) {
+    private Runnable newestOf(List<Request> requests) {
         var spec = new ScanSpec(MadeUpJoins.COLUMNS, Expr.TRUE, List.of(), List.of(3));
         List<List<IndexJoin>> sets = requests.stream()
                 .filter(request -> request.query().kind() == Kind.SPEND)
@@ -518,18 +522,25 @@ final class JoinIndexBenchmark {
         List<Object> expected = sets.stream()
                 .map(joins -> hundredth(spec, joins, Optional.empty()))
                 .toList();
-        long nanos = 0;
-        for (int round = 0; round < 10; round++) {
-            nanos = -ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+        return () -> {
             if (!sets.stream()
                     .map(joins -> hundredth(spec, joins, Optional.of(new SortKey(3, true, true))))
                     .toList()
                     .equals(expected)) {
                 throw new AssertionError("a sort lost rows");
             }
+        };
+    }
+
+    private void measureNewest(List<Request> requests) {
+        Runnable all = newestOf(requests);
+        long nanos = 0;
+        for (int round = 0; round < 30; round++) {
+            nanos = -ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+            all.run();
             nanos += ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
         }
-        print("CPU-ms for the newest hundred rows of a set: %.1f", nanos / 1e6 / sets.size());
+        print("CPU-ms for the newest hundred rows of a set: %.2f", nanos / 1e6 / MadeUpJoins.EACH);
     }
 
     private Object hundredth(ScanSpec spec, List<IndexJoin> joins, Optional<SortKey> sort) {

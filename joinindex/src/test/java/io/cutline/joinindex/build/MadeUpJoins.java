@@ -30,7 +30,7 @@ final class MadeUpJoins {
             new Column("created", Type.BIGINT),
             new Column("status", Type.TEXT));
 
-    private static final int EACH = Integer.getInteger("queries", 32);
+    static final int EACH = Integer.getInteger("queries", 32);
     private static final double[] COUNTRIES = MadeUpData.cumulative(40, rank -> 1.0 / rank);
     private static final double[] CATEGORIES = MadeUpData.cumulative(50, rank -> 1.0 / rank);
 
