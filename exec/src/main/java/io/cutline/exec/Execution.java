@@ -26,6 +26,11 @@ public interface Execution extends AutoCloseable {
         return 0;
     }
 
+    /** As in its {@link #stats}. */
+    default long cpuNanos() {
+        return stats().cpuNanos();
+    }
+
     /** The work so far. */
     Stats stats();
 

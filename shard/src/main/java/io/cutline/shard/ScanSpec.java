@@ -62,11 +62,16 @@ public record ScanSpec(
 
     /** The most terms in any one list or conjunct, which is what {@code max_terms_count} caps. */
     public int mostTerms() {
-        return IntStream.concat(
-                        terms.stream().mapToInt(list -> list.values().size()),
-                        Exprs.conjuncts(filter).stream().mapToInt(ScanSpec::termsIn))
-                .max()
-                .orElse(0);
+        int most = 0;
+        for (Terms list : terms) {
+            most = Math.max(most, list.values().size());
+        }
+        if (termsIn(filter) > most) {
+            for (Expr conjunct : Exprs.conjuncts(filter)) {
+                most = Math.max(most, termsIn(conjunct));
+            }
+        }
+        return most;
     }
 
     public ScanSpec withFilter(Expr other) {

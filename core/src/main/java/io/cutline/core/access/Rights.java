@@ -39,10 +39,12 @@ public record Rights(Map<String, Right> byPattern) {
         if (own != null && own.compareTo(right) >= 0) {
             return Optional.of(index);
         }
-        return byPattern.entrySet().stream()
-                .filter(grant -> grant.getValue().compareTo(right) >= 0 && matches(grant.getKey(), index))
-                .map(Map.Entry::getKey)
-                .findFirst();
+        for (Map.Entry<String, Right> grant : byPattern.entrySet()) {
+            if (grant.getValue().compareTo(right) >= 0 && matches(grant.getKey(), index)) {
+                return Optional.of(grant.getKey());
+            }
+        }
+        return Optional.empty();
     }
 
     /** Rights to revoke, which also name each of the held patterns that lies within one of theirs. */

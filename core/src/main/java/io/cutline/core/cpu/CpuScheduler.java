@@ -58,6 +58,15 @@ public final class CpuScheduler {
         change(runner, false, true);
     }
 
+    /** As {@link #start}, but on the caller's thread, which must be no task's. That saves waking another thread, and being woken by it. */
+    public void run(Task task, Runnable work) {
+        assert !CURRENT.isBound();
+        Runner runner = new Runner(task, work);
+        runner.thread = Thread.currentThread();
+        change(runner, false, true);
+        ScopedValue.where(CURRENT, runner).run(runner::run);
+    }
+
     /** Runs each command as a task of its own. */
     public Executor executor(Priority priority) {
         return work -> start(new Task(priority), work);

@@ -29,6 +29,8 @@ record Coordinator(
         Worker worker,
 
         SampleCache samples,
+        PreparedPlans plans,
+        StartCursors cursors,
         IdleCursors idleCursors,
         Supplier<Permit> queryPermits,
         Supplier<Permit> taskPermits,
@@ -36,6 +38,40 @@ record Coordinator(
         Supplier<Memory> accounts,
         SpillFolder spillFolder,
         Counters counters) {
+    /** With no plan prepared yet. */
+    Coordinator(
+            QueryEngine.Host host,
+            EngineSettings settings,
+            ExchangeManager exchanges,
+            Locator locator,
+            NumberTries tries,
+            Worker worker,
+            SampleCache samples,
+            IdleCursors idleCursors,
+            Supplier<Permit> queryPermits,
+            Supplier<Permit> taskPermits,
+            CpuScheduler cpu,
+            Supplier<Memory> accounts,
+            SpillFolder spillFolder,
+            Counters counters) {
+        this(
+                host,
+                settings,
+                exchanges,
+                locator,
+                tries,
+                worker,
+                samples,
+                new PreparedPlans(samples.pool(), counters),
+                new StartCursors(),
+                idleCursors,
+                queryPermits,
+                taskPermits,
+                cpu,
+                accounts,
+                spillFolder,
+                counters);
+    }
 
     record Counters(
             Counter restarts,
@@ -44,6 +80,8 @@ record Coordinator(
             Counter byNumbers,
             Counter byClasses,
             Counter declined,
+            Counter plansReused,
+            Counter plansMade,
             List<Counter> doneByMethod,
             List<Counter> declinedByMethod) {
         Counters(MeterRegistry meters) {
@@ -54,6 +92,8 @@ record Coordinator(
                     meters.counter("cutline.joins.by_numbers"),
                     meters.counter("cutline.joins.by_classes"),
                     meters.counter("cutline.joins.declined"),
+                    meters.counter("cutline.programs", "plan", "reused"),
+                    meters.counter("cutline.programs", "plan", "made"),
                     byMethod(meters, "done"),
                     byMethod(meters, "declined"));
         }
@@ -89,6 +129,8 @@ record Coordinator(
                 tries,
                 worker,
                 samples,
+                plans,
+                cursors,
                 idleCursors,
                 queryPermits,
                 taskPermits,

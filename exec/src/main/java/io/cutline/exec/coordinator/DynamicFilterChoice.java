@@ -96,10 +96,12 @@ final class DynamicFilterChoice {
                 offered.remove(key);
             }
         }
-        shortestFirst().stream()
-                .skip(1)
-                .filter(key -> isIdle(key, cap, joinedOnWorkers.contains(key.table())))
-                .forEach(offered::remove);
+        if (offered.size() > 1) {
+            shortestFirst().stream()
+                    .skip(1)
+                    .filter(key -> isIdle(key, cap, joinedOnWorkers.contains(key.table())))
+                    .forEach(offered::remove);
+        }
         Set<Integer> unsent = new HashSet<>();
         SentKeys sent = new SentKeys(new ArrayList<>(), new ArrayList<>(), unsent, new HashSet<>());
         for (KeyFilter key : offered.keySet()) {
@@ -130,9 +132,11 @@ final class DynamicFilterChoice {
     }
 
     private List<KeyFilter> shortestFirst() {
-        return offered.keySet().stream()
-                .sorted(Comparator.comparingInt(key -> offered.get(key).size()))
-                .toList();
+        List<KeyFilter> keys = new ArrayList<>(offered.keySet());
+        if (keys.size() > 1) {
+            keys.sort(Comparator.comparingInt(key -> offered.get(key).size()));
+        }
+        return keys;
     }
 
     /**

@@ -168,8 +168,9 @@ final class Explanation {
         if (scan.extent().orElse(null) instanceof Pipeline.Shards(int from, int to)) {
             lines.add(format("%s  Only shards %d to %d", indent, from, to - 1));
         }
-        if (!scan.spec().filter().equals(Expr.TRUE)) {
-            lines.add(indent + "  Filter: " + ExprPrinter.print(scan.spec().filter(), names::get));
+        Expr filter = scans.filledIn(scan.spec()).filter();
+        if (!filter.equals(Expr.TRUE)) {
+            lines.add(indent + "  Filter: " + ExprPrinter.print(filter, names::get));
         }
         for (KeyFilter key : scan.keys()) {
             int source =

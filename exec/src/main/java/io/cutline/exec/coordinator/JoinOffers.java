@@ -16,6 +16,8 @@ import java.util.function.Consumer;
 
 /** Gives one pipeline's strategy for each {@link JoinMethod} that can run it and is likely to pay. */
 final class JoinOffers {
+    private record Ways(Optional<TopGroups> top, Optional<NumberedJoin> numbered) {}
+
     private final PipelineRunner runner;
     private final Pipeline pipeline;
     private final Scans.Reader reader;
@@ -32,8 +34,12 @@ final class JoinOffers {
         plan = runner.plan();
         scans = runner.scans();
         context = runner.context();
-        top = TopGroups.of(plan, pipeline, scans.isForced());
-        numbered = scans.numbered(plan, pipeline);
+        Ways ways = scans.choose(
+                plan,
+                pipeline,
+                () -> new Ways(TopGroups.of(plan, pipeline, scans.isForced()), scans.numbered(plan, pipeline)));
+        top = ways.top;
+        numbered = ways.numbered;
     }
 
     Optional<JoinStrategy> of(JoinMethod method) {

@@ -84,6 +84,11 @@ final class OutputBuffer {
         this.owner = owner;
     }
 
+    /** Whether an empty one takes so much, and its {@link #end}, without waiting for the reader. */
+    static boolean takesAtOnce(int batchCount, long bytes) {
+        return batchCount <= MOST_BATCHES && bytes <= 2 * PIECE_BYTES;
+    }
+
     /** @param beforeWaiting run if the reader is behind */
     void put(Batch batch, Runnable beforeWaiting) {
         for (Batch part : batch.split(MOST_BYTES)) {

@@ -55,7 +55,11 @@ final class Pages implements AutoCloseable {
         decoded.set(2L * packed.encodedSize());
         ScanReply.Rows page = packed.unpack(ScanReply.Rows.class);
         besideRows.accept(page);
-        decoded.set(page.batches().stream().mapToLong(Batch::sizeInBytes).sum());
+        long bytes = 0;
+        for (Batch rows : page.batches()) {
+            bytes += rows.sizeInBytes();
+        }
+        decoded.set(bytes);
         for (Batch rows : page.batches()) {
             if (!sink.accept(rows)) {
                 return false;

@@ -137,7 +137,10 @@ final class PipelineRunner {
         List<Step> steps = pipeline.steps();
         // Tasks, top groups and a second thread would not wait to see whether their rows are wanted, and might fail on
         // them.
-        int firstGate = (int) steps.stream().takeWhile(step -> !isGate(step)).count();
+        int firstGate = 0;
+        while (firstGate < steps.size() && !isGate(steps.get(firstGate))) {
+            firstGate++;
+        }
         Optional<List<Step>> shut = stepsFromEmptyJoin(steps.subList(firstGate, steps.size()));
         if (shut.isPresent()) {
             context.open(shut.get(), out).finish();
@@ -235,6 +238,9 @@ final class PipelineRunner {
 
     /** A large table that is only looked up needs no other, so it is filled while the first join's is. */
     void fillSideBySide(List<Step> steps) {
+        if (physicalPlan.tables().size() < 2 || steps.size() < 2) {
+            return;
+        }
         List<Step.Probe> probes = steps.stream()
                 .flatMap(step -> step instanceof Step.Probe probe ? Stream.of(probe) : Stream.empty())
                 .filter(probe -> !filled.containsKey(probe.table()))

@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -29,6 +30,9 @@ import java.util.stream.Stream;
  *
  * <p>Until it has given a row, a query that finds memory short may drop all that it holds, queue, and start over at the same cut.
  * Until then it may also change to a better plan, if a table is far from its estimate.
+ *
+ * <p>A statement whose runs have been brief runs on its reader's thread instead, and gives its rows once it has ended. If a run turns out to
+ * have many, it starts over on a thread of its own.
  */
 final class QueryRun implements Execution, OutputBuffer.Owner, IdleHolder {
     private final Coordinator coordinator;
@@ -47,6 +51,14 @@ final class QueryRun implements Execution, OutputBuffer.Owner, IdleHolder {
     private volatile Attempt attempt;
     private boolean started;
     private boolean answering;
+    private long answeredBytes;
+
+    /** Null unless it is a client's statement, and has begun. */
+    private RunHistory history;
+
+    /** Null unless it is running on its reader's thread. */
+    private volatile WaitingRows waiting;
+
     /** Whether workers are to be sent no table, because an attempt was refused memory. */
     private boolean lowMemory;
 
@@ -73,7 +85,9 @@ final class QueryRun implements Execution, OutputBuffer.Owner, IdleHolder {
     public Optional<Batch> next() {
         if (!started) {
             started = true;
-            queue();
+            boolean isReaderFree = mayDivide && CpuScheduler.currentTask().isEmpty();
+            history = isReaderFree ? coordinator.plans().historyOf(query) : null;
+            queue(history != null && history.isBrief());
         }
         return output.take();
     }
@@ -85,26 +99,79 @@ final class QueryRun implements Execution, OutputBuffer.Owner, IdleHolder {
         return place.holdsUpOthers() ? 0 : Math.max(0, query.patienceMillis() - ageMillis);
     }
 
-    private void queue() {
+    private void queue(boolean mayRunHere) {
         try {
-            control.watch(place.queue())
-                    .whenComplete((_, _) -> coordinator.cpu().start(task, this::run));
+            CompletableFuture<Void> turn = control.watch(place.queue());
+            if (mayRunHere && turn.isDone()) {
+                waiting = new WaitingRows(coordinator.accounts().get());
+                coordinator.cpu().run(task, this::run);
+            } else {
+                turn.whenComplete((_, _) -> coordinator.cpu().start(task, this::run));
+            }
         } catch (CutlineException e) {
             output.fail(e);
         }
     }
 
     private void run() {
-        try {
+        orFail(() -> {
             attempt.run();
-            output.end();
-            output.deleteSpool();
+            noteEnd(WaitingRows.isBrief(answeredBytes, CpuScheduler.heldNanos()));
+            WaitingRows rows = waiting;
+            waiting = null;
+            if (rows == null) {
+                end();
+            } else if (OutputBuffer.takesAtOnce(rows.batches().size(), rows.bytes())) {
+                handOver(rows);
+            } else {
+                coordinator.cpu().start(task, () -> orFail(() -> handOver(rows)));
+            }
+        });
+    }
+
+    private void noteEnd(boolean wasBrief) {
+        if (history != null) {
+            history.noteEnd(wasBrief);
+        }
+    }
+
+    private void handOver(WaitingRows rows) {
+        try {
+            rows.batches().forEach(batch -> output.put(batch, () -> {}));
+        } finally {
+            rows.release();
+        }
+        end();
+    }
+
+    private void end() {
+        output.end();
+        output.deleteSpool();
+    }
+
+    private void orFail(Runnable work) {
+        try {
+            work.run();
         } catch (Permit.Preempted _) {
             startOver();
+        } catch (WaitingRows.Outgrown _) {
+            dropWaitingRows();
+            attempt = new Attempt(attempt.stats());
+            queue(false);
         } catch (StackOverflowError _) {
             fail(ErrorCode.TOO_LARGE.error("the query is nested too deeply"));
         } catch (RuntimeException | Error e) {
             failOrStartOver(CutlineException.of(e));
+        }
+    }
+
+    /** For a run that has not come to its end. Its reader has seen none of them, so it may start over. */
+    private void dropWaitingRows() {
+        noteEnd(false);
+        if (waiting != null) {
+            waiting.release();
+            waiting = null;
+            answering = false;
         }
     }
 
@@ -119,15 +186,17 @@ final class QueryRun implements Execution, OutputBuffer.Owner, IdleHolder {
     }
 
     private void fail(CutlineException failure) {
+        dropWaitingRows();
         output.fail(failure);
         output.deleteSpool();
     }
 
     private void startOver() {
+        dropWaitingRows();
         coordinator.counters().restarts().increment();
         attempt = new Attempt(attempt.stats());
         place.markBig();
-        queue();
+        queue(false);
     }
 
     @Override
@@ -183,6 +252,11 @@ final class QueryRun implements Execution, OutputBuffer.Owner, IdleHolder {
     }
 
     @Override
+    public long cpuNanos() {
+        return attempt.cpuNanos() + task.usedNanos();
+    }
+
+    @Override
     public long ownCpuNanos() {
         return task.usedNanos();
     }
@@ -201,6 +275,7 @@ final class QueryRun implements Execution, OutputBuffer.Owner, IdleHolder {
         private final Routines routines =
                 new Routines(query, scans, tasks, new Context(memory, this::checkpoint, _ -> null, Optional.of(spill)));
         private final Stats earlier;
+        private Thread runner;
         private volatile Supplier<List<String>> analysis = List::of;
 
         Attempt(Stats earlier) {
@@ -208,6 +283,7 @@ final class QueryRun implements Execution, OutputBuffer.Owner, IdleHolder {
         }
 
         void run() {
+            runner = Thread.currentThread();
             try (memory;
                     spill) {
                 Effort.under(control::checkpoint, this::planAndRun);
@@ -285,6 +361,10 @@ final class QueryRun implements Execution, OutputBuffer.Owner, IdleHolder {
 
         private void checkpoint() {
             control.checkpoint();
+            WaitingRows rows = waiting;
+            if (rows != null && Thread.currentThread().equals(runner)) {
+                rows.checkpoint();
+            }
             if (!answering) {
                 place.check(memory);
             }
@@ -299,9 +379,22 @@ final class QueryRun implements Execution, OutputBuffer.Owner, IdleHolder {
         private boolean answer(Batch rows) {
             answering = true;
             coordinator.tries().leave(this);
+            long bytes = history == null ? 0 : rows.sizeInBytes();
+            answeredBytes += bytes;
+            if (waiting != null) {
+                waiting.add(rows, bytes);
+                return true;
+            }
             // A query that goes at its reader's pace gives up its place, or open cursors could stop all others.
             output.put(rows, place::leave);
             return true;
+        }
+
+        long cpuNanos() {
+            return earlier.cpuNanos()
+                    + scans.cpuNanos()
+                    + tasks.stats().cpuNanos()
+                    + routines.stats().cpuNanos();
         }
 
         Stats stats() {

@@ -45,6 +45,9 @@ final class RangeFilters {
 
     /** The scan, without some rows that the steps' joins would drop. The conditions stay charged to {@code held}. */
     static ScanSpec addTo(ScanSpec spec, List<Step> steps, Context context, Memory held) {
+        if (!hasConditions(steps)) {
+            return spec;
+        }
         List<Expr> conditions = new ArrayList<>();
         // For each column so far, the scan's that it copies, if any.
         List<Optional<Ref>> sources = Lists.map(
@@ -79,6 +82,16 @@ final class RangeFilters {
         return conditions.isEmpty()
                 ? spec
                 : spec.withFilter(Exprs.and(Lists.concat(List.of(spec.filter()), conditions)));
+    }
+
+    private static boolean hasConditions(List<Step> steps) {
+        for (Step step : steps) {
+            if (step instanceof Step.Filter
+                    || (step instanceof Step.Probe probe && !probe.residual().equals(Expr.TRUE))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** The filter of {@link BoundBuckets}, over the scan's columns. */

@@ -77,8 +77,15 @@ final class SampleCache {
 
     private final PooledCache<Key, Known> kept;
 
+    private final ChildPool pool;
+
     SampleCache(ChildPool pool) {
+        this.pool = pool;
         kept = new PooledCache<>(pool, Math.min(pool.limitBytes() / 4, 16 << 20));
+    }
+
+    ChildPool pool() {
+        return pool;
     }
 
     Sample sample(Fragment.Target target, ScanSpec spec, Source shard) {

@@ -29,7 +29,11 @@ final class ScanReport {
     }
 
     long keysSent() {
-        return declined ? 0 : keys.stream().mapToLong(KeySet::size).sum();
+        long sent = 0;
+        for (KeySet set : keys) {
+            sent += set.size();
+        }
+        return declined ? 0 : sent;
     }
 
     /** A scan has a new exchange each time that it goes on after a pause. */

@@ -58,6 +58,7 @@ final class ScanRun {
     private final Context context;
     private final Scans.Reader reader;
     private final IndexInfo index;
+    private final ScanSpec filledIn;
     /** Whether its cursors must mean the same to another scan, which may have other batches of keys. */
     private final boolean sharesCursors;
 
@@ -70,34 +71,36 @@ final class ScanRun {
         this.context = context;
         this.reader = reader;
         index = scans.indexOf(scan);
+        filledIn = scans.filledIn(scan.spec());
         sharesCursors = scan.extent().orElse(null) instanceof Pipeline.Rest;
         mostBytesSent = sharesCursors ? 0 : scans.mostBytesSent();
     }
 
     /** As {@link Scans#run}. */
     void run(List<ScanSpec.BloomPredicate> bloomPredicates, Sink out) {
-        SentKeys keys = chooseKeys();
+        SentKeys keys = scan.keys().isEmpty() ? SentKeys.NONE : chooseKeys();
         StageSplit split = split(
                 keys.groupedFirst().isEmpty()
                         ? steps
                         : EarlyAggregate.byKeyOf(keys.groupedFirst()::contains, steps, context),
                 keys.unsent());
-        Optional<KeyFilter> late = reader.numbered().isPresent() ? Optional.empty() : lateKey(keys.lists());
+        List<KeyFilter> lists = keys.lists();
+        Optional<KeyFilter> late = reader.numbered().isPresent() || lists.isEmpty() ? Optional.empty() : lateKey(lists);
         StageSplit running = late.map(key -> LateKey.rewrite(
                         split,
                         scan.spec().output().indexOf(key.column()),
                         key.table(),
                         table -> context.tables().apply(table).width()))
                 .orElse(split);
-        boolean ordered = keys.sets().stream().allMatch(set -> set.size() == 0)
-                && reader.expectedRows() > MANY_ROWS.value()
+        boolean ordered = reader.expectedRows() > MANY_ROWS.value()
+                && keys.sets().stream().allMatch(set -> set.size() == 0)
                 && running.onWorkers().stream().allMatch(Step.Project.class::isInstance);
         Sink sink = context.open(running.onCoordinator(), out);
         Branch taken = new Branch(sink.takesLargeBatches() ? sink : rows -> context.emit(rows, sink));
         try (Memory held = scans.memory().part()) {
-            ScanSpec spec = RangeFilters.addTo(scan.spec(), steps, context, held)
+            ScanSpec spec = RangeFilters.addTo(filledIn, steps, context, held)
                     .withBloomPredicates(Lists.concat(bloomPredicates, keys.bloomPredicates()));
-            Fragment fragment = fragment(spec, keys.lists(), running.onWorkers(), late);
+            Fragment fragment = fragment(spec, lists, running.onWorkers(), late);
             ScanReport report = reader.numbered()
                     .map(numbered -> numbered.report(split, keys.sets()))
                     .orElseGet(() -> new ScanReport(scan, split, keys.sets()));
@@ -214,7 +217,7 @@ final class ScanRun {
 
     /** The longest list of text whose column the scan gives once, and does not check again after the shards have. */
     private Optional<KeyFilter> lateKey(List<KeyFilter> shortestFirst) {
-        ScanSpec spec = scan.spec();
+        ScanSpec spec = filledIn;
         return shortestFirst.reversed().stream()
                 .filter(key -> {
                     Column column = spec.columns().get(key.column());

@@ -6,7 +6,6 @@ import io.cutline.core.data.Column;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.knob.Chance;
 import io.cutline.core.memory.Memory;
-import io.cutline.core.wire.Codec;
 import io.cutline.core.wire.WireLevel;
 import io.cutline.exec.Engine;
 import io.cutline.exec.Execution;
@@ -18,6 +17,7 @@ import io.cutline.exec.operator.RowCollector;
 import io.cutline.exec.operator.Sink;
 import io.cutline.exec.task.Fragment;
 import io.cutline.exec.task.Packed;
+import io.cutline.exec.task.ProgramCall;
 import io.cutline.exec.task.Sample;
 import io.cutline.exec.task.Traffic;
 import io.cutline.metadata.GroupInfo;
@@ -39,17 +39,19 @@ import io.cutline.plan.physical.Step;
 import io.cutline.shard.ScanSpec;
 import io.cutline.shard.join.Origin;
 import io.cutline.shard.numbering.NumberSet;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** One query's dealings with the shards: the counts that it plans by, and its scans. */
@@ -58,6 +60,7 @@ final class Scans implements PhysicalPlanner.Counts {
     private static final int SAMPLED_SHARDS = 2;
 
     private static final int FEW_SHARDS_PART = 4;
+    private static final IdentityHashMap<Expr, Expr> NO_FILTERS = new IdentityHashMap<>();
 
     private static final long MOST_BYTES_SENT = 1L << 30;
     /** Every worker holds what is sent, for all the coordinators at once, and cannot spill it. */
@@ -103,6 +106,11 @@ final class Scans implements PhysicalPlanner.Counts {
 
     private volatile boolean withoutNumbers;
 
+    /** The filters that a prepared plan leaves open, by identity, each with this run's constants. Set before any scan begins. */
+    private IdentityHashMap<Expr, Expr> filledIn = NO_FILTERS;
+
+    private Optional<Choices> choices = Optional.empty();
+
     /** Only one thread can wait for an idle reader. */
     private volatile boolean onTwoThreads;
 
@@ -137,35 +145,117 @@ final class Scans implements PhysicalPlanner.Counts {
 
     /** @param subresults as in {@link Binding} */
     PhysicalPlan plan(Plan plan, Function<Expr.Subresult, Expr> subresults) {
-        return planner(plan, subresults).current();
+        return planner(plan, subresults, false).current();
     }
 
-    Replanner planner(Plan plan, Function<Expr.Subresult, Expr> subresults) {
+    @SuppressWarnings("ReferenceEquality")
+    Replanner planner(Plan plan, Function<Expr.Subresult, Expr> subresults, boolean mayBePrepared) {
+        Optional<Replanner> prepared =
+                mayBePrepared && plan == query.plan() ? coordinator.plans().planner(this) : Optional.empty();
+        if (prepared.isPresent()) {
+            return prepared.get();
+        }
         long boundBytes = PlanSize.of(plan, query.params()).heapBytes();
         memory.add(boundBytes > MOST_UNCHARGED_PLAN_BYTES ? boundBytes : 0);
-        boolean alwaysFilter = query.dynamicFilterMode() == Engine.DynamicFilterMode.FILTER;
-        return new Replanner(plan, new Binding(query.params(), nowMicros, subresults, memory), this, alwaysFilter);
+        return new Replanner(plan, new Binding(query.params(), nowMicros, subresults, memory), this, alwaysFilters());
+    }
+
+    Replanner planner(PreparedPlans.Variant variant) {
+        choices = Optional.of(variant.choices());
+        return new Replanner(query.plan(), binding().deferring(), this, alwaysFilters(), variant.prepared());
+    }
+
+    /** Plans the query with its parameters open. */
+    Replanner openPlanner(IdentityHashMap<Plan.Scan, Estimate> counted) {
+        return new Replanner(query.plan(), binding().deferring(), this, alwaysFilters(), counted);
+    }
+
+    private Binding binding() {
+        return new Binding(query.params(), nowMicros, unknown -> unknown, memory);
+    }
+
+    boolean alwaysFilters() {
+        return query.dynamicFilterMode() == Engine.DynamicFilterMode.FILTER;
+    }
+
+    /** Gives these scans' filters their constants. False if one then has more terms than a shard takes, which changes its plan. */
+    @SuppressWarnings("ReferenceEquality")
+    boolean fillIn(List<Plan.Scan> all) {
+        var filters = new IdentityHashMap<Expr, Expr>(all.size());
+        Binding binding = binding();
+        for (Plan.Scan scan : all) {
+            Expr filter = binding.complete(scan.filter());
+            if (ScanSpec.termsIn(filter)
+                    > query.indices().get(scan.index()).settings().maxTermsCount()) {
+                return false;
+            } else if (filter != scan.filter()) {
+                filters.put(scan.filter(), filter);
+            }
+        }
+        filledIn = filters;
+        return true;
+    }
+
+    /** For one of those. */
+    boolean hasParameters(Plan.Scan scan) {
+        return filledIn.containsKey(scan.filter());
+    }
+
+    /** A scan of any plan, with this run's constants. */
+    @SuppressWarnings("ReferenceEquality")
+    ScanSpec filledIn(ScanSpec spec) {
+        Expr known = filledIn.isEmpty() ? null : filledIn.get(spec.filter());
+        Expr filter = known != null ? known : binding().complete(spec.filter());
+        return filter == spec.filter()
+                ? spec
+                : new ScanSpec(
+                        spec.columns(), filter, spec.terms(), spec.bloomPredicates(), spec.output(), spec.share());
+    }
+
+    /** As {@link Choices#of}. It chooses afresh unless the plan is one that is kept. */
+    <T> T choose(PhysicalPlan plan, Object part, Supplier<T> choose) {
+        return choices.isPresent() ? choices.get().of(plan, part, choose) : choose.get();
+    }
+
+    Estimate estimate(Plan.Scan scan) {
+        return estimate(scan.index(), new ScanSpec(scan.columns(), scan.filter(), List.of(), scan.output()));
+    }
+
+    void noteDocuments(String index, double count) {
+        documents.merge(index, count, Math::max);
     }
 
     /** Counts on this node's own replicas, which takes no round trip. A node that has none uses its samples, or asks. */
     @Override
-    public Estimate estimate(String name, ScanSpec spec) {
+    public Estimate estimate(String name, ScanSpec open) {
+        ScanSpec spec = filledIn(open);
         IndexInfo index = query.indices().get(name);
         Fragment.Target target = target(index);
-        IntStream local = index.groups().stream()
-                .filter(group -> group.readers().contains(coordinator.self()))
-                .flatMapToInt(group -> IntStream.range(group.firstShard(), group.firstShard() + group.shardCount()));
-        Sample sample = coordinator.worker().sample(target, spec, cursors(index, local.limit(SAMPLED_SHARDS)));
+        Sample sample = coordinator.worker().sample(target, spec, firstLocal(index));
         if (sample.shards() == 0) {
             sample = coordinator.samples().sample(target, spec, new SampledShard(index));
         }
         double scale = (double) index.settings().shards() / sample.shards();
-        documents.merge(name, sample.documents() * scale, Math::max);
+        noteDocuments(name, sample.documents() * scale);
         // Finding nothing in the sample shows only that there is little in the rest.
         return new Estimate(
                 sample.matches() * scale + (scale - 1) / 2,
                 sample.documents() * scale,
                 index.settings().shards());
+    }
+
+    private List<ShardCursor> firstLocal(IndexInfo index) {
+        long[] seqNos = query.cut().seqNos(index);
+        List<ShardCursor> local = new ArrayList<>(SAMPLED_SHARDS);
+        for (GroupInfo group : index.groups()) {
+            boolean isLocal = local.size() < SAMPLED_SHARDS && group.readers().contains(coordinator.self());
+            for (int shard = group.firstShard();
+                    isLocal && group.holds(shard) && local.size() < SAMPLED_SHARDS;
+                    shard++) {
+                local.add(ShardCursor.start(shard, seqNos[shard]));
+            }
+        }
+        return local;
     }
 
     @Override
@@ -198,7 +288,7 @@ final class Scans implements PhysicalPlanner.Counts {
             Reader reader,
             Sink out) {
         // A task of a divided join was planned on another node.
-        scan.estimate().ifPresent(size -> documents.merge(scan.index(), size.documents(), Math::max));
+        scan.estimate().ifPresent(size -> noteDocuments(scan.index(), size.documents()));
         new ScanRun(this, scan, steps, context, reader).run(bloomPredicates, out);
     }
 
@@ -276,10 +366,10 @@ final class Scans implements PhysicalPlanner.Counts {
     /** Encodes the fragment once, for any number of jobs. */
     Function<List<ShardCursor>, ExchangeManager.Job> jobs(
             IndexInfo index, Fragment fragment, boolean ordered, List<NumberSet> fetched, Memory held) {
-        Packed packed = Packed.of(Codec.of(Fragment.class), fragment, held);
+        Packed packed = ProgramCall.pack(fragment, held);
         held.add(packed.size());
         return cursors -> new ExchangeManager.Job(
-                UUID.randomUUID(),
+                coordinator.exchanges().newScanId(),
                 index,
                 cursors,
                 packed,
@@ -359,15 +449,12 @@ final class Scans implements PhysicalPlanner.Counts {
         }
     }
 
-    private static IntStream allShards(IndexInfo index) {
-        return IntStream.range(0, index.settings().shards());
-    }
-
     List<ShardCursor> cursors(IndexInfo index, Pipeline.Scan scan) {
         return switch (scan.extent().orElse(null)) {
-            case Pipeline.Shards(int from, int to) -> cursors(index, IntStream.range(from, to));
+            case Pipeline.Shards(int from, int to) ->
+                coordinator.cursors().of(index, query.cut()).subList(from, to);
             case Pipeline.Rest rest -> rest.cursors();
-            case null -> cursors(index, allShards(index));
+            case null -> coordinator.cursors().of(index, query.cut());
         };
     }
 
@@ -467,6 +554,14 @@ final class Scans implements PhysicalPlanner.Counts {
 
     List<ScanReport> reports() {
         return reports;
+    }
+
+    long cpuNanos() {
+        long nanos = 0;
+        for (ScanReport report : reports) {
+            nanos += report.traffic().cpuNanos();
+        }
+        return nanos;
     }
 
     Execution.Stats stats(long bytesSpilled) {

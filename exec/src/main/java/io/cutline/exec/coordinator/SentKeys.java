@@ -4,9 +4,9 @@ import io.cutline.plan.physical.KeyFilter;
 import io.cutline.plan.physical.KeySet;
 import io.cutline.shard.BloomFilter;
 import io.cutline.shard.ScanSpec;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /**
  * The keys that go with one scan. A join above checks whatever is left out, and whatever a filter lets through.
@@ -19,6 +19,8 @@ record SentKeys(
         List<ScanSpec.BloomPredicate> bloomPredicates,
         Set<Integer> unsent,
         Set<Integer> groupedFirst) {
+    static final SentKeys NONE = new SentKeys(List.of(), List.of(), Set.of(), Set.of());
+
     void addFilter(KeyFilter key, long size, BloomFilter bits) {
         sets.add(new KeySet.Hashed(key.table(), size, bits.sizeInBytes()));
         bloomPredicates.add(new ScanSpec.BloomPredicate(key.column(), bits));
@@ -26,8 +28,12 @@ record SentKeys(
 
     /** The shortest first. */
     List<KeyFilter> lists() {
-        return sets.stream()
-                .flatMap(set -> set instanceof KeySet.Listed list ? Stream.of(list.filter()) : Stream.empty())
-                .toList();
+        List<KeyFilter> lists = new ArrayList<>(sets.size());
+        for (KeySet set : sets) {
+            if (set instanceof KeySet.Listed list) {
+                lists.add(list.filter());
+            }
+        }
+        return lists;
     }
 }

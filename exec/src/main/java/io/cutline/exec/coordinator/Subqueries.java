@@ -58,7 +58,7 @@ final class Subqueries {
 
     /** The physical plan for the query itself. */
     PhysicalPlan plan() {
-        replanner = Optional.of(scans.planner(plan, this::value));
+        replanner = Optional.of(scans.planner(plan, this::value, true));
         return replanner.get().current();
     }
 
@@ -75,7 +75,7 @@ final class Subqueries {
     }
 
     private Function<Expr.Subresult, Expr> run(int number) {
-        Replanner planner = scans.planner(plansOf(plan).get(number), this::value);
+        Replanner planner = scans.planner(plansOf(plan).get(number), this::value, false);
         try {
             RowCollector rows = new RowCollector(memory);
             PipelineRunner.runPart(

@@ -123,9 +123,13 @@ final class TopNPushdownRun {
     /** A try whose candidates a join index finds, in place of the sketches. Empty if none can. */
     private Optional<Boolean> answerByNumbers(TopNPushdown.Try attempt, Sink out) {
         var sorted = new Pipeline(table.pipeline().source(), stepsOf(attempt));
-        return Optional.of((Pipeline.Scan) sorted.source())
-                .filter(_ -> scans.mayNumber())
-                .flatMap(scan -> NumberedJoin.sifting(scan, candidates.sketches(), sorted.steps(), scans))
+        return scans.choose(
+                        physicalPlan,
+                        attempt,
+                        () -> Optional.of((Pipeline.Scan) sorted.source())
+                                .filter(_ -> scans.mayNumber())
+                                .flatMap(scan ->
+                                        NumberedJoin.sifting(scan, candidates.sketches(), sorted.steps(), scans)))
                 .flatMap(join -> {
                     Optional<HashBuilder> best = collect(join, sorted);
                     declined = best.isEmpty();

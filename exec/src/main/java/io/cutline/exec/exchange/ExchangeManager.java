@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
 
@@ -42,6 +43,8 @@ public final class ExchangeManager {
     final ShadowTraffic shadowTraffic;
     final Splits splits;
     final BiConsumer<String, QueueDelay> queueDelays;
+    private final UUID firstScanId = UUID.randomUUID();
+    private final AtomicLong scans = new AtomicLong();
     private final LoadingCache<Integer, LatencyTracker> paces =
             CacheBuilder.newBuilder().maximumSize(SHAPES_KEPT).build(CacheLoader.from(LatencyTracker::new));
 
@@ -128,6 +131,12 @@ public final class ExchangeManager {
     public <R> Exchange<RemoteWork.Answer<R>> open(
             RemoteWork<R> work, RemoteWork.Route route, List<ShardCursor> cursors, Memory memory) {
         return new Exchange<>(this, new RemoteWorkStage<>(health, work, route, cursors), memory);
+    }
+
+    /** One that no node has used. */
+    public UUID newScanId() {
+        return new UUID(
+                firstScanId.getMostSignificantBits(), firstScanId.getLeastSignificantBits() + scans.getAndIncrement());
     }
 
     /** An index as it is now, if this node knows it. */

@@ -91,7 +91,16 @@ final class ScanStage implements Stage<Packed> {
         latency = exchanges.latency(job.shape());
         above.ifPresent(request -> timeout = Duration.ofMillis(request.timeoutMillis()));
 
-        ordered = job.ordered() || job.cursors().stream().anyMatch(cursor -> cursor.afterSeqNo() >= 0);
+        ordered = job.ordered() || isAnyMidway(job.cursors());
+    }
+
+    private static boolean isAnyMidway(List<ShardCursor> cursors) {
+        for (Object cursor : cursors.toArray()) {
+            if (((ShardCursor) cursor).afterSeqNo() >= 0) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** For a relay's reply. It tells only of this scan's workers, or relays could echo an old delay to one another for ever. */
@@ -160,7 +169,10 @@ final class ScanStage implements Stage<Packed> {
     public Task<Packed> send(String node, List<Split> splits, List<ShardCursor> cursors, int splitsLeft) {
         var holder = new FragmentHolders.Holder(node, splits.getFirst().isRange());
         Optional<Packed> fragment = fragmentHolders.has(holder) ? Optional.empty() : Optional.of(job.fragment());
-        boolean mayDecline = splits.stream().allMatch(split -> split.hasAlternativeTo(node, this::isWorthTrying));
+        boolean mayDecline = true;
+        for (Split split : splits) {
+            mayDecline = mayDecline && split.hasAlternativeTo(node, this::isWorthTrying);
+        }
         var request = new ScanRequest(
                 job.id(),
                 fragment,

@@ -100,14 +100,19 @@ final class Split {
 
     /** In rising order of shard. */
     static List<ShardCursor> cursorsOf(List<Split> splits) {
-        List<ShardCursor> all = cursorsInTurn(splits);
+        List<ShardCursor> all = new ArrayList<>(cursorsInTurn(splits));
         all.sort(BY_SHARD);
         return all;
     }
 
     static List<ShardCursor> cursorsInTurn(List<Split> splits) {
+        if (splits.size() == 1) {
+            return splits.getFirst().cursors;
+        }
         List<ShardCursor> all = new ArrayList<>();
-        splits.forEach(split -> all.addAll(split.cursors));
+        for (Split split : splits) {
+            all.addAll(split.cursors);
+        }
         return all;
     }
 

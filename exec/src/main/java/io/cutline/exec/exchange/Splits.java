@@ -80,6 +80,14 @@ final class Splits {
         List<Split> splits = new ArrayList<>();
         for (int from = 0, to = 0; from < cursors.size(); from = to) {
             GroupInfo group = index.groupOf(cursors.get(from).shard());
+            // As a rule it has all the group's shards.
+            int end = Math.min(
+                    cursors.size(),
+                    from
+                            + group.firstShard()
+                            + group.shardCount()
+                            - cursors.get(from).shard());
+            to = group.holds(cursors.get(end - 1).shard()) ? end : from;
             while (to < cursors.size() && group.holds(cursors.get(to).shard())) {
                 to++;
             }

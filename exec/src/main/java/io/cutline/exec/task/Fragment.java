@@ -1,27 +1,26 @@
 package io.cutline.exec.task;
 
+import io.cutline.core.data.Column;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.SortKey;
 import io.cutline.core.wire.Added;
 import io.cutline.core.wire.Since;
 import io.cutline.core.wire.Tag;
-import io.cutline.core.wire.Tags;
 import io.cutline.cut.Cut;
 import io.cutline.exec.operator.ConciseTable;
 import io.cutline.exec.operator.InMemoryTable;
 import io.cutline.exec.operator.JoinTable;
 import io.cutline.metadata.IndexInfo;
+import io.cutline.plan.algebra.Lists;
 import io.cutline.plan.physical.KeyFilter;
 import io.cutline.plan.physical.LateKey;
 import io.cutline.plan.physical.Step;
 import io.cutline.shard.ScanSpec;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
-import java.util.stream.Stream;
 
 /**
  * A scan of one index, and the steps that its rows pass through before they leave the worker.
@@ -65,8 +64,18 @@ public record Fragment(
         return tables.containsKey(number) ? tables.get(number) : conciseTables.get(number);
     }
 
-    Stream<InMemoryTable> allTables() {
-        return Stream.concat(tables.values().stream(), conciseTables.values().stream());
+    private List<InMemoryTable> allTables() {
+        return tables.isEmpty() && conciseTables.isEmpty()
+                ? List.of()
+                : Lists.concat(List.<InMemoryTable>copyOf(tables.values()), List.copyOf(conciseTables.values()));
+    }
+
+    long tableBytes() {
+        long bytes = 0;
+        for (InMemoryTable table : allTables()) {
+            bytes += table.sizeInBytes();
+        }
+        return bytes;
     }
 
     public enum Goal {
@@ -113,16 +122,18 @@ public record Fragment(
 
     /** Whether it asks only which values of this scan column occur, as for a semi or anti join. */
     boolean wantsOnlyDistinct(int column) {
+        if (scan.output().size() != 1 || scan.output().getFirst() != column) {
+            return false;
+        }
         Step first = steps.stream()
                 .dropWhile(step -> step instanceof Step.Project project
                         && project.columns().stream()
                                 .allMatch(value -> Exprs.withoutWidening(value) instanceof Expr.Ref))
                 .findFirst()
                 .orElse(null);
-        return scan.output().equals(List.of(column))
-                && (first instanceof Step.DistinctPlaces
-                        || (first instanceof Step.Aggregate aggregate
-                                && aggregate.calls().isEmpty()));
+        return first instanceof Step.DistinctPlaces
+                || (first instanceof Step.Aggregate aggregate
+                        && aggregate.calls().isEmpty());
     }
 
     public boolean readsJoinIndex() {
@@ -138,21 +149,18 @@ public record Fragment(
 
     /** Whether about as many rows leave as the scan finds. */
     boolean givesEachRow() {
-        return steps.stream()
-                .allMatch(step ->
-                        step instanceof Step.Filter || step instanceof Step.Project || step instanceof Step.Probe);
+        for (Step step : steps) {
+            if (!(step instanceof Step.Filter || step instanceof Step.Project || step instanceof Step.Probe)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Equal for fragments that differ only in their constants and have about as many keys, and so cost about the same. */
     public int shape() {
-        int shape = Objects.hash(
-                Tags.of(goal),
-                target.index(),
-                scan.columns(),
-                scan.output(),
-                keys,
-                target.pin().isPresent());
-        for (InMemoryTable table : allTables().toList()) {
+        int shape = outlineHash();
+        for (InMemoryTable table : allTables()) {
             shape = 31 * shape + Integer.numberOfLeadingZeros(table.keyCount()) / 2;
         }
         if (numbers.isPresent()) {
@@ -162,10 +170,21 @@ public record Fragment(
                     ? Long.SIZE
                     : 0;
         }
-        for (Step step : steps) {
-            shape = 31 * shape + step.getClass().getAnnotation(Tag.class).value();
-        }
         return shape;
+    }
+
+    /** Equal for fragments of one {@link Program}, on any node. */
+    int outlineHash() {
+        int hash = 31 * target.index().hashCode()
+                + (goal == Goal.ROWS ? 0 : 1)
+                + (target.pin().isPresent() ? 2 : 0);
+        for (Column column : scan.columns()) {
+            hash = 31 * hash + column.name().hashCode();
+        }
+        for (Step step : steps) {
+            hash = 31 * hash + step.getClass().getName().hashCode();
+        }
+        return 31 * (31 * hash + scan.output().hashCode()) + keys.hashCode();
     }
 
     /** Steps that turn any of its pages into one page that is as good, and may be much smaller. */

@@ -8,8 +8,8 @@ import io.cutline.core.data.Table;
 import io.cutline.shard.Misfit;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /**
  * Refuses a fragment if a document at its cut has a value that one of its fields would give as NULL. It comes before every way of
@@ -17,25 +17,38 @@ import java.util.stream.Stream;
  */
 final class MisfitCheck {
     private final String index;
+    private final boolean onlyEstimates;
+    private final Optional<Column> key;
 
     /** Each as the column of its own table. */
     private final Set<Column> fields = new LinkedHashSet<>();
 
     MisfitCheck(Fragment fragment) {
         index = fragment.target().checkedAs();
-        boolean onlyEstimates = fragment.goal() == Fragment.Goal.SAMPLE
-                || fragment.scan().share().isPresent();
+        onlyEstimates = onlyEstimates(fragment);
+        key = keyOf(fragment);
         if (!index.isEmpty() && !onlyEstimates) {
-            Stream.concat(fragment.scan().columns().stream(), keyOf(fragment)).forEach(this::add);
+            fragment.scan().columns().forEach(this::add);
+            key.ifPresent(this::add);
         }
     }
 
-    private static Stream<Column> keyOf(Fragment fragment) {
+    /** Whether it would be the same for this call of the same {@link Program}. */
+    boolean suitsCall(Fragment fragment) {
+        return onlyEstimates == onlyEstimates(fragment) && key.equals(keyOf(fragment));
+    }
+
+    private static boolean onlyEstimates(Fragment fragment) {
+        return fragment.goal() == Fragment.Goal.SAMPLE
+                || fragment.scan().share().isPresent();
+    }
+
+    private static Optional<Column> keyOf(Fragment fragment) {
         return switch (fragment.numbers().orElse(null)) {
-            case ByNumbers.Select select -> Stream.of(select.key());
-            case ByNumbers.Fetch fetch -> Stream.of(fetch.key());
-            case ByNumbers.Join _ -> Stream.empty();
-            case null -> Stream.empty();
+            case ByNumbers.Select select -> Optional.of(select.key());
+            case ByNumbers.Fetch fetch -> Optional.of(fetch.key());
+            case ByNumbers.Join _ -> Optional.empty();
+            case null -> Optional.empty();
         };
     }
 
@@ -50,9 +63,13 @@ final class MisfitCheck {
     }
 
     void require(Readers readers) {
+        if (fields.isEmpty() || readers.havePassed(this)) {
+            return;
+        }
         for (Column field : fields) {
             readers.findMisfit(field).ifPresent(misfit -> refuse(misfit, field));
         }
+        readers.notePassed(this);
     }
 
     private void refuse(Misfit misfit, Column field) {

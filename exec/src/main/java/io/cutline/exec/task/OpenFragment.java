@@ -12,7 +12,6 @@ import io.cutline.core.expr.SortKey;
 import io.cutline.core.expr.value.Values;
 import io.cutline.core.memory.Memory;
 import io.cutline.exec.operator.Context;
-import io.cutline.exec.operator.InMemoryTable;
 import io.cutline.exec.operator.PlaceOffsetOperator;
 import io.cutline.exec.operator.Sink;
 import io.cutline.plan.algebra.Lists;
@@ -58,21 +57,21 @@ final class OpenFragment {
     OpenFragment(Packed packed, Memory memory, ShardStore store) {
         // Decoded strings take several times their encoding, and the charge must come before they do.
         memory.set(4L * packed.size());
-        fragment = packed.unpack(Fragment.class);
-        memory.set(packed.size()
-                + fragment.allTables().mapToLong(InMemoryTable::sizeInBytes).sum());
+        ProgramCall call = ProgramCall.unpack(packed);
+        fragment = call.fragment();
+        memory.set(packed.size() + fragment.tableBytes());
         this.memory = memory;
         earlierScanners = memory.part();
         this.store = store;
         firstSortKey = fragment.firstSortKey();
-        misfitCheck = new MisfitCheck(fragment);
+        misfitCheck = call.program().misfitCheck(fragment);
         fragment.bound().ifPresent(given -> tighten(given.value()));
-        List<Vector> keys = fragment.keys().stream()
-                .map(filter -> fragment.tables().get(filter.table()).distinct(filter.key()))
-                .toList();
-        boolean mayBatch = fragment.goal() == Fragment.Goal.ROWS
-                && keys.stream()
-                        .allMatch(values -> values.size() <= fragment.target().maxTerms());
+        List<Vector> keys = new ArrayList<>(fragment.keys().size());
+        boolean mayBatch = fragment.goal() == Fragment.Goal.ROWS;
+        for (KeyFilter filter : fragment.keys()) {
+            keys.add(fragment.tables().get(filter.table()).distinct(filter.key()));
+            mayBatch &= keys.getLast().size() <= fragment.target().maxTerms();
+        }
         capped = CappedScan.of(fragment.target(), fragment.scan(), mayBatch);
         for (int i = 0; i < keys.size(); i++) {
             KeyFilter filter = fragment.keys().get(i);
@@ -187,8 +186,10 @@ final class OpenFragment {
     }
 
     private int listBatches() {
-        int longest =
-                terms.stream().mapToInt(list -> list.values().size()).max().orElse(0);
+        int longest = 0;
+        for (ScanSpec.Terms list : terms) {
+            longest = Math.max(longest, list.values().size());
+        }
         return Math.max(1, Math.ceilDiv(longest, fragment.target().maxTerms()));
     }
 
@@ -206,16 +207,15 @@ final class OpenFragment {
 
     private synchronized Scanner scanner(KeyBatches batches) {
         if (!scanners.containsKey(batches)) {
-            List<ScanSpec.Terms> lists =
-                    terms.stream().map(list -> batchOf(list, batches.first)).toList();
+            List<ScanSpec.Terms> lists = Lists.map(terms, list -> batchOf(list, batches.first));
             CappedScan scan = dividesFilter()
                     ? capped.withFirstFilter(whole -> whole.batches(batches.first, batches.end, batchCount()))
                     : capped;
-            long bytesEach = BYTES_PER_KEY
-                    * terms.stream()
-                            .mapToLong(list -> Math.min(
-                                    list.values().size(), fragment.target().maxTerms()))
-                            .sum();
+            long bytesEach = 0;
+            for (ScanSpec.Terms list : terms) {
+                bytesEach += (long) BYTES_PER_KEY
+                        * Math.min(list.values().size(), fragment.target().maxTerms());
+            }
             while (scanners.size() == SCANNERS_KEPT || !earlierScanners.trySet(scanners.size() * bytesEach)) {
                 scanners.pollFirstEntry();
             }

@@ -72,6 +72,10 @@ public final class Packed {
         return value == null ? Codec.of(type).decode(bytes) : type.cast(value);
     }
 
+    boolean beginsWith(int first) {
+        return bytes[0] == first;
+    }
+
     public int encodedSize() {
         return bytes == null ? 0 : bytes.length;
     }

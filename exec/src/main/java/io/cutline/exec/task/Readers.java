@@ -44,7 +44,10 @@ final class Readers implements AutoCloseable {
     /** The fields that have no misfit here. To ask each shard again would cost as much as opening it. */
     private final Set<Column> fitting = ConcurrentHashMap.newKeySet();
 
+    private final Recent<MisfitCheck> passed = new Recent<>(32);
     private CutReaders all;
+    private long documents;
+    private boolean areAllAtStart = true;
     private int waits;
 
     private Readers() {}
@@ -58,6 +61,10 @@ final class Readers implements AutoCloseable {
                                 shard -> readers.open(shard, cursor, target.pin()),
                                 () -> readers.refuse(cursor, ScanReply.Reason.NO_TRUSTED_REPLICA));
             }
+            for (Position position : readers.opened) {
+                readers.documents += position.documents;
+                readers.areAllAtStart &= position.cursor.batch() == 0 && position.cursor.afterSeqNo() < 0;
+            }
             readers.all = new CutReaders(Lists.map(readers.opened, Position::reader));
             return readers;
         } catch (RuntimeException | Error e) {
@@ -69,7 +76,9 @@ final class Readers implements AutoCloseable {
     /** The readers of some positions of one request. If those are all of them, the list is the one that every request shares. */
     @SuppressWarnings("ReferenceEquality")
     static List<ShardReader> of(List<Position> some) {
-        if (!some.isEmpty()) {
+        if (areAll(some)) {
+            return some.getFirst().owner.all;
+        } else if (!some.isEmpty()) {
             CutReaders all = some.getFirst().owner.all;
             int same = 0;
             while (some.size() == all.size() && same < all.size() && some.get(same).reader == all.get(same)) {
@@ -82,11 +91,44 @@ final class Readers implements AutoCloseable {
         return Lists.map(some, Position::reader);
     }
 
+    @SuppressWarnings("ReferenceEquality")
+    private static boolean areAll(List<Position> some) {
+        return !some.isEmpty() && some.getFirst().owner != null && some == some.getFirst().owner.opened;
+    }
+
+    /** True only if none has come any way. It looks at none of them, and may be false even so. */
+    static boolean areKnownAtStart(List<Position> some) {
+        return areAll(some) && some.getFirst().owner.areAllAtStart;
+    }
+
+    static long documentsOf(List<Position> some) {
+        if (areAll(some)) {
+            return some.getFirst().owner.documents;
+        }
+        long sum = 0;
+        for (Position position : some) {
+            sum += position.documents;
+        }
+        return sum;
+    }
+
+    boolean havePassed(MisfitCheck check) {
+        return passed.find(check.hashCode(), check::equals) != null;
+    }
+
+    void notePassed(MisfitCheck check) {
+        passed.add(check.hashCode(), check);
+    }
+
     /** Whether the replicas that these were opened on are still here, and trusted. A group's shards come and go together. */
     boolean areStillServed(LocalShards shards, Fragment.Target target) {
-        return witnesses.values().stream()
-                .allMatch(witness -> shards.shard(target.index(), target.epoch(), witness.number())
-                        .equals(Optional.of(witness.shard())));
+        for (Witness witness : witnesses.values()) {
+            if (!witness.shard.equals(
+                    shards.shard(target.index(), target.epoch(), witness.number).orElse(null))) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** As {@link ShardReader#findMisfit}. */

@@ -55,6 +55,9 @@ record ShardBatch(List<Readers.Position> shards) {
 
     /** Those of these shards that are at the lowest key batch. */
     ShardBatch furthestBehind() {
+        if (Readers.areKnownAtStart(shards)) {
+            return this;
+        }
         int lowest = Integer.MAX_VALUE;
         int highest = 0;
         for (Readers.Position shard : shards) {
@@ -69,7 +72,8 @@ record ShardBatch(List<Readers.Position> shards) {
 
     /** Whether a cursor lies inside a shard, where only a scan in order can start. */
     boolean isMidway() {
-        return shards.stream().anyMatch(shard -> shard.cursor().afterSeqNo() >= 0);
+        return !Readers.areKnownAtStart(shards)
+                && shards.stream().anyMatch(shard -> shard.cursor().afterSeqNo() >= 0);
     }
 
     /** Among which of these shards an unordered scan would share its work. */
@@ -106,7 +110,7 @@ record ShardBatch(List<Readers.Position> shards) {
     }
 
     private long documents() {
-        return shards.stream().mapToLong(Readers.Position::documents).sum();
+        return Readers.documentsOf(shards);
     }
 
     int batch() {

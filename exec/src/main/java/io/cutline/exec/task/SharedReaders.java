@@ -14,7 +14,41 @@ import java.util.concurrent.ConcurrentHashMap;
 final class SharedReaders {
     private static final int MOST_KEPT = 256;
 
-    private record Request(Fragment.Target target, List<ShardCursor> cursors) {}
+    /** A few of its hundreds of cursors are enough for a hash. */
+    private static final class Request {
+        private static final int HASHED = 8;
+
+        private final Fragment.Target target;
+        private final Object[] cursors;
+
+        Request(Fragment.Target target, List<ShardCursor> cursors) {
+            this.target = target;
+            this.cursors = cursors.toArray();
+        }
+
+        @Override
+        public int hashCode() {
+            int hash = target.index().hashCode() + cursors.length;
+            for (int at = 0; at < cursors.length; at += 1 + cursors.length / HASHED) {
+                hash = 31 * hash + ((ShardCursor) cursors[at]).hashCode();
+            }
+            return hash;
+        }
+
+        @Override
+        @SuppressWarnings("ReferenceEquality")
+        public boolean equals(Object other) {
+            if (!(other instanceof Request request) || cursors.length != request.cursors.length) {
+                return false;
+            }
+            for (int at = 0; at < cursors.length; at++) {
+                if (cursors[at] != request.cursors[at] && !((ShardCursor) cursors[at]).equals(request.cursors[at])) {
+                    return false;
+                }
+            }
+            return target.equals(request.target);
+        }
+    }
 
     private final LocalShards shards;
     private final Map<Request, Readers> kept = new ConcurrentHashMap<>();

@@ -52,7 +52,7 @@ public record RandomPlans(RandomGenerator random, List<String> indices, boolean 
                 .toList();
     }
 
-    private Object value(Type type) {
+    Object value(Type type) {
         return switch (type) {
             case TEXT -> random.nextInt(6) == 0 ? any(ODD_TEXT) : "" + random.nextInt(120);
             case INTEGER -> random.nextLong(-5, 100);

@@ -11,7 +11,6 @@ import io.cutline.core.wire.WireOut;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
-import java.nio.ByteBuffer;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -123,12 +122,16 @@ sealed interface Frame {
 
     default ByteBuf encode(Consumer<WireOut> body) {
         WireOut out = new WireOut();
+        // Room for the length, so that the message is one buffer and one copy into the socket.
+        for (int i = 0; i < Integer.BYTES; i++) {
+            out.writeBoolean(false);
+        }
         Codec.of(Frame.class).write(out, this);
         body.accept(out);
-        if (out.size() > MAX_BYTES - Integer.BYTES) {
+        if (out.size() > MAX_BYTES) {
             throw ErrorCode.TOO_LARGE.error("a message of ", out.size(), " bytes is too large to send to another node");
         }
-        return Unpooled.wrappedBuffer(ByteBuffer.allocate(Integer.BYTES).putInt(0, out.size()), out.view());
+        return Unpooled.wrappedBuffer(out.view().putInt(0, out.size() - Integer.BYTES));
     }
 
     static LengthFieldBasedFrameDecoder splitter(int maxBytes) {

@@ -28,6 +28,12 @@ public final class Lists {
 
     public static <T> List<T> filter(List<T> list, Predicate<? super T> test) {
         Effort.spend(1L + list.size());
-        return list.stream().filter(test).toList();
+        List<T> kept = new ArrayList<>();
+        for (T element : list) {
+            if (test.test(element)) {
+                kept.add(element);
+            }
+        }
+        return kept;
     }
 }

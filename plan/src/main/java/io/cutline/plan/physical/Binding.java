@@ -25,9 +25,14 @@ import java.util.function.Function;
  *
  * @param subresults gives the value of a subquery. For EXPLAIN, which runs nothing, it gives back its argument
  * @param memory is charged for the values that are computed here
+ * @param defers whether it leaves an expression that has a parameter as it is, so that the plan suits any values
  */
 public record Binding(
-        List<Expr.Literal> params, long nowMicros, Function<Expr.Subresult, Expr> subresults, MemoryAccount memory) {
+        List<Expr.Literal> params,
+        long nowMicros,
+        Function<Expr.Subresult, Expr> subresults,
+        MemoryAccount memory,
+        boolean defers) {
     /** A literal, its vector, and its places in the lists that are made of them. */
     private static final int BYTES_PER_LITERAL = 128;
 
@@ -35,7 +40,29 @@ public record Binding(
         this(params, nowMicros, unknown -> unknown, MemoryAccount.small());
     }
 
+    public Binding(
+            List<Expr.Literal> params,
+            long nowMicros,
+            Function<Expr.Subresult, Expr> subresults,
+            MemoryAccount memory) {
+        this(params, nowMicros, subresults, memory, false);
+    }
+
+    /** For a statement that {@link OpenParameters} accepts. */
+    public Binding deferring() {
+        return new Binding(params, nowMicros, subresults, memory, true);
+    }
+
     public Expr bind(Expr expr) {
+        return defers && OpenParameters.areIn(expr) ? expr : bindNow(expr);
+    }
+
+    /** Fills in what was deferred, and gives any other expression back. */
+    public Expr complete(Expr expr) {
+        return OpenParameters.areIn(expr) ? bindNow(expr) : expr;
+    }
+
+    private Expr bindNow(Expr expr) {
         return Exprs.rewrite(
                 Exprs.bind(expr, params, nowMicros),
                 node -> node instanceof Expr.Subresult result

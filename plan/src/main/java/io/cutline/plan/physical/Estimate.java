@@ -12,7 +12,7 @@ public record Estimate(double rows, double documents, int shards) {
         this(rows, documents, 0);
     }
 
-    Estimate withRows(double other) {
+    public Estimate withRows(double other) {
         return new Estimate(other, documents, shards);
     }
 }

@@ -67,7 +67,12 @@ final class Estimates {
     private final List<Plan> shared = new ArrayList<>();
 
     Estimates(Binding binding, PhysicalPlanner.Counts counts) {
-        this(binding, counts, new IdentityHashMap<>(), List.of());
+        this(binding, counts, new IdentityHashMap<>());
+    }
+
+    /** @param counted scans that it need not count */
+    Estimates(Binding binding, PhysicalPlanner.Counts counts, IdentityHashMap<Plan.Scan, Estimate> counted) {
+        this(binding, counts, new IdentityHashMap<>(counted), List.of());
     }
 
     private Estimates(
@@ -88,6 +93,10 @@ final class Estimates {
 
     List<Correction> corrections() {
         return corrections;
+    }
+
+    IdentityHashMap<Plan.Scan, Estimate> counted() {
+        return scans;
     }
 
     /** The live count of a scan, if a join has needed it. */

@@ -81,9 +81,12 @@ public final class PhysicalPlanner {
         return new PhysicalPlan(tables, answer);
     }
 
-    /** The plans that a table's estimate rests on, if it is the build side of a join. */
-    Optional<List<Plan>> basisOf(int table) {
-        return Optional.ofNullable(bases.get(table));
+    /** What it has learnt in making this plan. */
+    PreparedPlan prepared(PhysicalPlan plan) {
+        boolean hasOpenSteps =
+                binding.defers() && !OpenParameters.completeSteps(plan, binding).equals(plan);
+        return new PreparedPlan(
+                plan, bases, estimates.counted(), countsOnNumbers, !needingNumbers.isEmpty(), hasOpenSteps);
     }
 
     public static Estimate estimate(Plan plan, Binding binding, Counts counts) {
@@ -228,10 +231,6 @@ public final class PhysicalPlanner {
                                 StageSplit.tablesOf(pipeline.steps()).contains(table))
                         .flatMap(pipeline -> NumberedJoin.of(plan, pipeline, counts).stream())
                         .anyMatch(join -> join.numbers(table)));
-    }
-
-    boolean needsNumbers() {
-        return !needingNumbers.isEmpty();
     }
 
     /** Whether the older filter has gone into the build side's own key, whose values then say all that it does. */

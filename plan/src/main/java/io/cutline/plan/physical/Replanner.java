@@ -3,6 +3,7 @@ package io.cutline.plan.physical;
 import io.cutline.plan.algebra.Lists;
 import io.cutline.plan.logical.Plan;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Optional;
 
@@ -26,11 +27,12 @@ public final class Replanner {
     private final Binding binding;
     private final PhysicalPlanner.Counts counts;
     private final boolean alwaysFilter;
+    /** Null until it has to plan. */
     private Estimates estimates;
-    private PhysicalPlanner planner;
+
     private PhysicalPlan current;
     /** As {@link #current}, but with the estimates of the last planning. */
-    private PhysicalPlan corrected;
+    private PreparedPlan corrected;
 
     /** What has been seen since then, and mattered too little to plan again for. */
     private final List<Estimates.Correction> noted = new ArrayList<>();
@@ -40,28 +42,67 @@ public final class Replanner {
 
     /** @param alwaysFilter whether keys are to travel as filters, whatever that costs */
     public Replanner(Plan plan, Binding binding, PhysicalPlanner.Counts counts, boolean alwaysFilter) {
+        this(plan, binding, counts, alwaysFilter, new IdentityHashMap<>());
+    }
+
+    /** @param counted what to take for some of the scans' sizes */
+    public Replanner(
+            Plan plan,
+            Binding binding,
+            PhysicalPlanner.Counts counts,
+            boolean alwaysFilter,
+            IdentityHashMap<Plan.Scan, Estimate> counted) {
         this.plan = plan;
         this.binding = binding;
         this.counts = counts;
         this.alwaysFilter = alwaysFilter;
         countsOnNumbers = counts.mayNumber();
-        estimates = new Estimates(binding, counts);
+        estimates = new Estimates(binding, counts, counted);
         current = planAfresh();
     }
 
+    /** Begins with a plan that was made for an earlier run. */
+    public Replanner(
+            Plan plan, Binding binding, PhysicalPlanner.Counts counts, boolean alwaysFilter, PreparedPlan first) {
+        this.plan = plan;
+        this.binding = binding;
+        this.counts = counts;
+        this.alwaysFilter = alwaysFilter;
+        countsOnNumbers = first.countsOnNumbers();
+        corrected = first;
+        current = completed();
+    }
+
     private PhysicalPlan planAfresh() {
-        planner = new PhysicalPlanner(binding, counts, estimates, alwaysFilter, countsOnNumbers);
-        corrected = planner.plan(plan);
-        if (!planner.getsItsNumbers(corrected)) {
+        PhysicalPlanner planner = new PhysicalPlanner(binding, counts, estimates(), alwaysFilter, countsOnNumbers);
+        PhysicalPlan made = planner.plan(plan);
+        if (!planner.getsItsNumbers(made)) {
             countsOnNumbers = false;
             return planAfresh();
         }
+        corrected = planner.prepared(made);
+        return completed();
+    }
+
+    private PhysicalPlan completed() {
+        return corrected.hasOpenSteps() ? OpenParameters.completeSteps(corrected.plan(), binding) : corrected.plan();
+    }
+
+    private Estimates estimates() {
+        if (estimates == null) {
+            estimates = new Estimates(binding, counts, corrected.counted());
+        }
+        return estimates;
+    }
+
+    /** The plan that it made last. Once that is shared, this one must not be used again. */
+    public PreparedPlan prepared() {
         return corrected;
     }
 
     /** Takes word that some node has declined a join by numbers, and says whether another plan has become the current one. */
     public boolean doWithoutNumbers() {
-        if (!countsOnNumbers || !planner.needsNumbers()) {
+        if (!countsOnNumbers || !corrected.needsNumbers()) {
             return false;
         }
         countsOnNumbers = false;
@@ -79,9 +120,9 @@ public final class Replanner {
      * @param complete false if more rows may come
      */
     public boolean observe(int table, long rows, boolean complete) {
-        Optional<List<Plan>> basis = planner.basisOf(table);
-        double ratio =
-                Math.max(1, rows) / Math.max(1, corrected.tables().get(table).expectedRows());
+        Optional<List<Plan>> basis = Optional.ofNullable(corrected.bases().get(table));
+        double ratio = Math.max(1, rows)
+                / Math.max(1, corrected.plan().tables().get(table).expectedRows());
         double far = counts.isForced() ? 2 : FAR;
         if (basis.isEmpty() || changes == MOST_CHANGES || !(ratio > far || (complete && ratio < 1 / far))) {
             return false;
@@ -94,7 +135,7 @@ public final class Replanner {
         if (!matters) {
             return false;
         }
-        estimates = estimates.with(noted);
+        estimates = estimates().with(noted);
         noted.clear();
         PhysicalPlan other = planAfresh();
         if (Lists.map(current.tables(), Replanner::outline).equals(Lists.map(other.tables(), Replanner::outline))) {
@@ -115,7 +156,7 @@ public final class Replanner {
     }
 
     private double rowsAfter(int table) {
-        return corrected.tables().stream()
+        return corrected.plan().tables().stream()
                 .skip(table + 1)
                 .mapToDouble(PhysicalPlan.Table::expectedRows)
                 .sum();

@@ -6,13 +6,12 @@ import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.Op;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** The steps after a scan, divided between the workers and the coordinator so that little travels. */
 public record StageSplit(List<Step> onWorkers, List<Step> onCoordinator) {
@@ -120,13 +119,21 @@ public record StageSplit(List<Step> onWorkers, List<Step> onCoordinator) {
     }
 
     static Set<Integer> tablesOf(List<Step> steps) {
-        return steps.stream()
-                .flatMap(step -> step instanceof Step.Probe probe ? Stream.of(probe.table()) : Stream.empty())
-                .collect(Collectors.toSet());
+        Set<Integer> tables = new HashSet<>();
+        for (Step step : steps) {
+            if (step instanceof Step.Probe probe) {
+                tables.add(probe.table());
+            }
+        }
+        return tables;
     }
 
     private static int countWhile(List<Step> steps, Predicate<Step> test) {
-        return (int) steps.stream().takeWhile(test).count();
+        int count = 0;
+        while (count < steps.size() && test.test(steps.get(count))) {
+            count++;
+        }
+        return count;
     }
 
     static boolean isLocal(Step step) {

@@ -3,18 +3,60 @@ package io.cutline.plan.physical;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.AggregateCall;
 import io.cutline.core.expr.Expr;
+import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.SortKey;
 import io.cutline.core.expr.WindowCall;
 import io.cutline.core.wire.Added;
 import io.cutline.core.wire.Tag;
+import io.cutline.plan.algebra.Lists;
 import io.cutline.plan.logical.Plan;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** One operator, with its parameters bound. {@code types} are always those of its input. */
 public sealed interface Step {
     /** No limit on a count of rows. */
     long ALL = Long.MAX_VALUE;
+
+    /** The same step, with each of its expressions over rows replaced. */
+    default Step mapping(UnaryOperator<Expr> change) {
+        return switch (this) {
+            case Filter filter -> new Filter(change.apply(filter.condition()));
+            case Project project -> new Project(Lists.map(project.columns(), change));
+            case Probe probe ->
+                new Probe(
+                        probe.table(),
+                        probe.tableIsLeft(),
+                        probe.kind(),
+                        probe.types(),
+                        probe.keys(),
+                        change.apply(probe.residual()),
+                        probe.byPlace(),
+                        probe.lookups());
+            default -> this;
+        };
+    }
+
+    /** Whether it holds a value that may have come from a query or from its rows. */
+    default boolean hasConstants() {
+        return switch (this) {
+            case Filter filter -> hasConstants(List.of(filter.condition()));
+            case Project project -> hasConstants(project.columns());
+            case Probe probe -> !probe.residual().equals(Expr.TRUE) && hasConstants(List.of(probe.residual()));
+            case Expand _, Window _ -> true;
+            default -> false;
+        };
+    }
+
+    private static boolean hasConstants(List<Expr> exprs) {
+        for (Expr expr : exprs) {
+            if (Exprs.anyMatch(expr, Expr.Literal.class::isInstance)) {
+                return true;
+            }
+        }
+        return false;
+    }
 
     @Tag(0)
     record Filter(Expr condition) implements Step {}

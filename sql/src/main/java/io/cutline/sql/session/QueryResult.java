@@ -198,7 +198,7 @@ final class QueryResult implements Result {
         } while (next.isPresent() && next.get().rows() == 0);
         answering = true;
         if (next.isEmpty()) {
-            run.answered().accept(stats().cpuNanos());
+            run.answered().accept(run.execution().cpuNanos());
         } else if (sent.isPresent() && !givenBack) {
             sent.get().add(next.get());
         }
@@ -321,7 +321,7 @@ final class QueryResult implements Result {
             try (Run _ = run;
                     watch) {
                 owner.closed(this);
-                watch.used(stats().cpuNanos());
+                watch.used(run.execution().cpuNanos());
             }
         }
     }

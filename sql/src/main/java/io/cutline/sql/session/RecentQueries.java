@@ -40,10 +40,14 @@ public final class RecentQueries {
         }
 
         private long size() {
-            return tokens.stream().mapToLong(token -> token.text().length() + 1).sum()
-                    + parameters.stream()
-                            .mapToLong(value -> value.single().sizeInBytes())
-                            .sum();
+            long size = 0;
+            for (Token token : tokens) {
+                size += token.text().length() + 1;
+            }
+            for (Expr.Literal value : parameters) {
+                size += value.single().sizeInBytes();
+            }
+            return size;
         }
     }
 

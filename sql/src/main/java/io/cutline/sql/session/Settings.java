@@ -64,6 +64,10 @@ final class Settings {
 
     private Map<String, String> reported;
     private Zone zone = Zone.UTC;
+
+    /** The times that were read since a setting was last set, by their text. */
+    private final Map<String, Long> durations = new HashMap<>(4);
+
     private Optional<CutReport> lastCut = Optional.empty();
 
     private final Caller caller;
@@ -145,7 +149,7 @@ final class Settings {
     }
 
     Duration duration(Setting setting) {
-        return Duration.ofMillis(Syntax.millis(get(setting)));
+        return Duration.ofMillis(durations.computeIfAbsent(get(setting), Syntax::millis));
     }
 
     void requireWritable(String tag) {
@@ -180,6 +184,7 @@ final class Settings {
                 : startup.getOrDefault(
                         key, known.map(setting -> setting.initial).orElse(""));
         String canonical = known.map(setting -> setting.canonical(given)).orElse(given);
+        durations.clear();
         local.remove(key);
         (isLocal ? local : session).put(key, canonical);
         reported = null;

@@ -36,12 +36,16 @@ public final class Folding {
         if (!(expr instanceof Expr.Call call) || call.op() == Op.NOW) {
             return expr;
         }
-        if (call.args().stream().allMatch(Expr.Literal.class::isInstance)) {
+        int literals = 0;
+        boolean anyNull = false;
+        for (Expr arg : call.args()) {
+            literals += arg instanceof Expr.Literal ? 1 : 0;
+            anyNull |= isNull(arg);
+        }
+        if (literals == call.args().size()) {
             return evaluate(call);
         }
-        if (Exprs.isStrict(call.op())
-                && call.args().stream().anyMatch(Folding::isNull)
-                && call.args().stream().noneMatch(Folding::isFailingConstant)) {
+        if (Exprs.isStrict(call.op()) && anyNull && call.args().stream().noneMatch(Folding::isFailingConstant)) {
             return new Expr.Literal(call.type(), null);
         }
         return switch (call.op()) {
