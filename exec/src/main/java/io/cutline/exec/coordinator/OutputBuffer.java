@@ -84,6 +84,11 @@ final class OutputBuffer {
         this.owner = owner;
     }
 
+    /** Whether an empty one takes so much, and its {@link #end}, without waiting for the reader. */
+    static boolean takesAtOnce(int batchCount, long bytes) {
+        return batchCount <= MOST_BATCHES && bytes <= 2 * PIECE_BYTES;
+    }
+
     /** @param beforeWaiting run if the reader is behind */
     void put(Batch batch, Runnable beforeWaiting) {
         for (Batch part : batch.split(MOST_BYTES)) {
@@ -99,16 +104,16 @@ final class OutputBuffer {
     }
 
     private static List<Charged> piecesOf(Batch rows) {
-        long bytes = rows.sizeInBytes();
+        long bytes = rows.heldBytes();
         return bytes <= 2 * PIECE_BYTES
                 ? List.of(new Charged(rows, bytes))
-                : rows.split(PIECE_BYTES).stream()
+                : rows.split(PIECE_BYTES * rows.sizeInBytes() / bytes).stream()
                         .map(piece -> new Charged(piece, chargeFor(piece)))
                         .toList();
     }
 
     private static long chargeFor(Batch rows) {
-        long bytes = rows.sizeInBytes();
+        long bytes = rows.heldBytes();
         return bytes > MOST_BYTES ? bytes * COPIES_OF_A_ROW : bytes;
     }
 

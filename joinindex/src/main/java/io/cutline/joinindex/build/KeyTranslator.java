@@ -2,11 +2,14 @@ package io.cutline.joinindex.build;
 
 import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.cpu.Effort;
-import io.cutline.joinindex.slab.Homes;
+import io.cutline.joinindex.classes.ClassFollower;
+import io.cutline.joinindex.slab.KeyClasses;
+import io.cutline.joinindex.slab.KeyOrder;
 import io.cutline.joinindex.slab.LearntNumbers;
 import io.cutline.joinindex.slab.Link;
 import io.cutline.joinindex.slab.Stored;
 import io.cutline.shard.column.SharedField;
+import io.cutline.shard.join.ClassSource;
 import io.cutline.shard.join.KeyIds;
 import io.cutline.shard.join.NoRoomException;
 import io.cutline.shard.join.NumberSource;
@@ -24,6 +27,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -95,12 +99,12 @@ public final class KeyTranslator {
     private final Workshop workshop;
     private final Consumer<KeyTranslator> makeRoom;
     private final List<List<Lesson>> byShard;
+    private final LinkKeeper links;
+    private final ClassFollower follower;
 
     /** Ends with the questions that are being asked, or are about to be. Null while there are none. */
     private CompletableFuture<Void> round;
 
-    private Link link;
-    private boolean linkIsFilled;
     private long usedAtTick;
     private boolean full;
     private long fullAtTick;
@@ -119,11 +123,55 @@ public final class KeyTranslator {
         this.source = source;
         this.workshop = workshop;
         this.makeRoom = makeRoom;
+        links = new LinkKeeper(new Stored(field, ids.dictionary()), ids);
         field.stillLearntAt(workshop.tick());
         byShard = Stream.<List<Lesson>>generate(ArrayList::new)
                 .limit(origin.shards())
                 .toList();
         usedAtTick = workshop.tick();
+        follower = new ClassFollower(origin, new ForClasses());
+    }
+
+    private final class ForClasses implements ClassFollower.Host {
+        @Override
+        public ClassSource source() {
+            return source.get();
+        }
+
+        @Override
+        public KeyIds ids() {
+            return ids;
+        }
+
+        @Override
+        public Optional<List<LearntNumbers>> learn(List<Extent> extents) {
+            return Optional.of(notice(extents)).filter(learnt -> await(learnt, extents, true));
+        }
+
+        @Override
+        public boolean isLearningFirstKeys() {
+            return KeyTranslator.this.isLearningFirstKeys();
+        }
+
+        @Override
+        public long tick() {
+            return workshop.tick();
+        }
+
+        @Override
+        public Executor background() {
+            return work -> Thread.ofPlatform().daemon().name("classes").start(work);
+        }
+    }
+
+    /** Its lock is never taken under this one's. */
+    ClassFollower follower() {
+        return follower;
+    }
+
+    /** The classes that rows should lie by. They are another object whenever their columns have changed, or they were loaded anew. */
+    Optional<KeyClasses> classes() {
+        return follower.classes();
     }
 
     Origin origin() {
@@ -391,8 +439,13 @@ public final class KeyTranslator {
                 .max(Comparator.comparingLong(lesson -> lesson.numbers.name().epoch()));
     }
 
+    /** Whether its first keys or classes are still to come. */
+    boolean isStarting() {
+        return isLearningFirstKeys() || follower.isStarting();
+    }
+
     /** Whether it has yet to finish an epoch that no earlier one of the same shard stands in for. */
-    synchronized boolean isStarting() {
+    private synchronized boolean isLearningFirstKeys() {
         return byShard.stream()
                 .anyMatch(lessons ->
                         !lessons.isEmpty() && lessons.stream().noneMatch(lesson -> lesson.numbers.isWhole()));
@@ -403,40 +456,26 @@ public final class KeyTranslator {
         return full;
     }
 
+    KeyOrder order() {
+        return new KeyOrder(current(), classes());
+    }
+
     /** Homes for a further join by this column. */
-    public synchronized Link link() {
-        link = link == null ? linkBy(new Homes(origin.shards(), 1), null) : link;
-        return link;
+    public Link link() {
+        return links.link();
     }
 
-    private Link linkBy(Homes homes, Link earlier) {
-        return new Link(new Stored(field, ids.dictionary()), ids, homes, earlier);
+    Optional<Link> filledLink() {
+        return links.filledLink();
     }
 
-    /** The same, once all the keys that had numbers have had their homes there. Only then does it pay to store rows' homes. */
-    synchronized Optional<Link> filledLink() {
-        return linkIsFilled ? Optional.of(link) : Optional.empty();
+    boolean isLinkDue() {
+        return !isStarting() && links.isDue(order());
     }
 
-    synchronized boolean isLinkDue() {
-        return !isStarting()
-                && !(linkIsFilled && link.homes().notFollowed(current()).isEmpty());
-    }
-
-    /** Makes a link in the order of the current epochs, if one is due. It may take a second. */
     void renewLink() {
         if (isLinkDue()) {
-            Homes homes = new Homes(origin.shards(), 1);
-            homes.expect(ids.size());
-            for (LearntNumbers numbers : current()) {
-                CpuScheduler.checkpoint();
-                homes.place(numbers);
-            }
-            Link fresh = linkBy(homes, filledLink().orElse(null));
-            synchronized (this) {
-                link = fresh;
-                linkIsFilled = true;
-            }
+            links.renew(order());
         }
     }
 
@@ -480,7 +519,8 @@ public final class KeyTranslator {
 
     synchronized long heapBytes() {
         return ids.heapBytes()
-                + (link == null ? 0 : link.homes().heapBytes())
+                + follower.bytes()
+                + link().homes().heapBytes()
                 + lessons().mapToLong(LearntNumbers::bytes).sum();
     }
 

@@ -10,6 +10,8 @@ import io.cutline.shard.column.SharedField;
 import io.cutline.shard.join.KeyIds;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
 
 /**
  * What a projection has for a scan. Its memory is not freed until this is closed, once. Any thread may read it.
@@ -18,6 +20,7 @@ import java.util.Map;
  * @param members the member for each of those, in turn
  * @param others the rest of the readers
  * @param columns how it holds each field that the scan needs
+ * @param askRanked is told of a field by whose sums only the largest keys are wanted, or of none if that is by their rows
  */
 public record ProjectedRows(
         Slabs.Held slabs,
@@ -25,11 +28,12 @@ public record ProjectedRows(
         List<Integer> members,
         List<ShardReader> others,
         Map<SharedField, Stored> columns,
-        KeyIds ids)
+        KeyIds ids,
+        Consumer<Optional<SharedField>> askRanked)
         implements AutoCloseable {
-    /** Says what a scan wants of a projection. It is called once that has the readers' writes, and again if homes have moved meanwhile. */
+    /** Says what a scan wants of a projection. It is called once that has the readers' writes, and again if homes have moved meanwhile. Empty declines. */
     public interface Search {
-        Sought in(Homes homes, KeyIds ids);
+        Optional<Sought> in(Homes homes, KeyIds ids);
     }
 
     @Override

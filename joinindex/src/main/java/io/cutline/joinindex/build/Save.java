@@ -18,7 +18,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -27,6 +26,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CancellationException;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.lucene.store.DataOutput;
 import org.apache.lucene.util.IOSupplier;
@@ -51,11 +51,7 @@ final class Save implements AutoCloseable {
     record Content(Object identity, int from, int to) {}
 
     private record Image(
-            ProjectionDemand demand,
-            List<Member> members,
-            Sight sight,
-            List<LearntNumbers> layout,
-            List<SlabImage> slabs) {}
+            ProjectionDemand demand, List<Member> members, Sight sight, int orderedSlabs, List<SlabImage> slabs) {}
 
     private final Workshop workshop;
     private final Path folder;
@@ -141,7 +137,7 @@ final class Save implements AutoCloseable {
                     .filter(member ->
                             member.columns().containsAll(slabs.getFirst().columns()))
                     .toList();
-            images.add(new Image(demand, whole, sight, kept.slabs().homes().layout(), slabs));
+            images.add(new Image(demand, whole, sight, kept.slabs().homes().orderedSlabs(), slabs));
         } else {
             slabs.forEach(SlabImage::close);
         }
@@ -230,7 +226,7 @@ final class Save implements AutoCloseable {
                 used.addAll(List.of(slabs.getLast().tail(), slabs.getLast().rest()));
             }
         }
-        List<LearntNumbers> followed = followed(image);
+
         return new SavedIndex.SlabFiles(
                 image.slabs().getFirst().columns().stream()
                         .map(column -> new SavedIndex.Held(column.field().column(), column.isText()))
@@ -241,23 +237,13 @@ final class Save implements AutoCloseable {
                                 member.number,
                                 image.sight().of(member.number)))
                         .toList(),
-                image.layout().stream()
-                        .mapToInt(numbers -> numbers == null ? -1 : followed.indexOf(numbers))
-                        .toArray(),
+                IntStream.range(0, image.orderedSlabs()).toArray(),
                 slabs);
     }
 
-    private static List<LearntNumbers> followed(Image image) {
-        return image.layout().stream().filter(Objects::nonNull).toList();
-    }
-
-    /** The numberings that slabs follow come first. */
     private SavedIndex.Learnt write(KeyTranslator learner) throws IOException {
-        Set<LearntNumbers> all =
-                new LinkedHashSet<>(imageBy(learner).map(Save::followed).orElse(List.of()));
-        all.addAll(learner.current());
         List<SavedIndex.Numbers> numberings = new ArrayList<>();
-        for (LearntNumbers numbers : all) {
+        for (LearntNumbers numbers : learner.current()) {
             int sorted = numbers.name().sorted();
             long[] digests = numbers.digests();
             int count = sorted + digests.length - 1;

@@ -10,6 +10,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
@@ -28,6 +29,7 @@ final class WantedColumns {
     // The tick at which each was last asked for.
     private final Map<SharedField, Long> read = new ConcurrentHashMap<>();
     private final Map<SharedField, Long> filtered = new ConcurrentHashMap<>();
+    private final Map<Optional<SharedField>, Long> ranked = new ConcurrentHashMap<>();
     private final Map<KeyTranslator, Long> linked = new ConcurrentHashMap<>();
 
     /** Those that were too wide, each with the tick at which that was found. */
@@ -46,6 +48,11 @@ final class WantedColumns {
         note(read, fields, now);
         note(filtered, compared, now);
         note(linked, links, now);
+    }
+
+    /** Says that a scan wants only the keys with the largest sums of a field or, without one, with the most rows. */
+    void askRanked(Optional<SharedField> field) {
+        note(ranked, List.of(field), cache.tick());
     }
 
     /** As {@link #ask}, for another node's scans. They count as too long ago to be told back. */
@@ -87,6 +94,7 @@ final class WantedColumns {
         refused.values().removeIf(tick -> cache.tick() - tick > TICKS_REFUSED);
         uncoded.removeIf(column -> !column.equals(Stored.of(column.field())) || !read.containsKey(column.field()));
         filtered.values().removeIf(idle);
+        ranked.values().removeIf(idle);
         linked.values().removeIf(idle);
         return read.values().removeIf(idle);
     }
@@ -122,6 +130,7 @@ final class WantedColumns {
     Aids aids() {
         return new Aids(
                 filtered.keySet().stream().map(Stored::of).collect(Collectors.toSet()),
+                ranked.keySet().stream().map(field -> field.map(Stored::of)).collect(Collectors.toSet()),
                 linked.keySet().stream()
                         .flatMap(learner -> learner.filledLink().stream())
                         .collect(Collectors.toSet()));

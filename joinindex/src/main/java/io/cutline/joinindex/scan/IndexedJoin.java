@@ -8,6 +8,7 @@ import io.cutline.core.memory.Reservation;
 import io.cutline.joinindex.build.Need;
 import io.cutline.joinindex.build.ProjectedRows;
 import io.cutline.joinindex.build.Projections;
+import io.cutline.joinindex.slab.Homes;
 import io.cutline.joinindex.slab.LearntNumbers;
 import io.cutline.joinindex.slab.Link;
 import io.cutline.joinindex.slab.RowName;
@@ -90,17 +91,18 @@ final class IndexedJoin implements JoinScanner {
             }
         }
         IndexJoin driving = joins.getFirst();
+        boolean givesKeys = driving.givesPlaces() && driving.classes().isPresent();
         query = new SlabQuery(
                 coded,
                 filter.residue(),
                 fields,
                 spec.output().stream().map(fields::apply).toList(),
                 spec.output().stream()
-                        .map(column -> keyColumns.contains(column)
+                        .map(column -> keyColumns.contains(column) && !(givesKeys && column == driving.column())
                                 ? keyColumns.indexOf(column)
                                 : SlabQuery.sourceOf(fields.apply(column), keys.getFirst()))
                         .toList(),
-                driving.givesPlaces(),
+                driving.givesPlaces() && !givesKeys,
                 driving.match() == IndexJoin.Match.MEMBER_ONCE ? SlabQuery.Amount.MEMBERS : SlabQuery.Amount.ALL_ROWS);
         need = query.need(keys.getFirst(), keys.subList(1, keys.size()), List.of(), 0, 0);
     }
@@ -136,13 +138,7 @@ final class IndexedJoin implements JoinScanner {
         LongConsumer charge = more -> reservation.cover(bytes.addAndGet(more));
         IndexJoin driving = joins.getFirst();
         List<LearntNumbers> numbers = learnt.getFirst().numbers();
-        ProjectedRows.Search search = (homes, _) -> {
-            boolean once = driving.match() == IndexJoin.Match.ROW_ONCE;
-            charge.accept(Sought.bytesOf(homes, driving, numbers, once ? 0 : from, to) - bytes.get());
-            return once
-                    ? Sought.of(homes, driving, numbers, 0, to).firstsFrom(from)
-                    : Sought.of(homes, driving, numbers, from, to);
-        };
+        ProjectedRows.Search search = (homes, _) -> seek(driving, learnt.getFirst(), homes, from, to, charge);
         ProjectedRows projected = projections
                 .read(learnt.getFirst().learner(), readers, need, search)
                 .orElse(null);
@@ -174,6 +170,27 @@ final class IndexedJoin implements JoinScanner {
         }
     }
 
+    /** The members of one of the joins, from one place up to another. Empty if they are classes that these homes cannot serve. */
+    private Optional<Sought> seek(
+            IndexJoin join, Projections.Learnt learnt, Homes homes, int from, int to, LongConsumer charge) {
+        boolean once = join.match() == IndexJoin.Match.ROW_ONCE;
+        boolean drives = join.column() == joins.getFirst().column();
+        boolean places = learnt.choice().isEmpty() && (join.givesPlaces() || (once && from > 0));
+        Sought.Care care =
+                places ? Sought.Care.PLACES : once || join.givesPlaces() ? Sought.Care.KEYS : Sought.Care.NONE;
+        Sought sought = new Sought(homes, care, !drives, charge);
+        if (learnt.choice().isEmpty()) {
+            sought.addNumbers(join, learnt.numbers(), once ? 0 : from, to);
+        } else if (from > 0
+                || to == 0
+                || (join.givesPlaces() && !drives)
+                || !sought.addClasses(learnt.choice().get())) {
+            return Optional.empty();
+        }
+        boolean readsRows = drives && join.match() != IndexJoin.Match.MEMBER_ONCE;
+        return Optional.of(once ? sought.firstsFrom(from) : readsRows ? sought.sorted() : sought);
+    }
+
     /** Null if the projection does not hold some join's key by the ids that were learnt. */
     private List<FurtherJoins.Further> further(
             ProjectedRows projected, List<Projections.Learnt> learnt, LongConsumer charge) {
@@ -187,12 +204,14 @@ final class IndexedJoin implements JoinScanner {
             TagTable table = tables.get(i);
             // A table by an earlier link is still right.
             if (table == null || !table.link().column().equals(link.column())) {
-                charge.accept(Sought.bytesOf(link.homes(), join, learnt.get(i).numbers(), 0, join.size()));
-                Sought members =
-                        Sought.withHomes(link.homes(), join, learnt.get(i).numbers());
-                boolean once = join.match() == IndexJoin.Match.ROW_ONCE;
-                table = new TagTable(
-                        link, once ? members.firstsFrom(0) : members, join.givesPlaces(), this::chargeKept);
+                Projections.Learnt members = learnt.get(i);
+                table = link.homes()
+                        .consistently(() -> seek(join, members, link.homes(), 0, join.size(), charge), _ -> {})
+                        .map(sought -> new TagTable(link, sought, join.givesPlaces(), this::chargeKept))
+                        .orElse(null);
+                if (table == null) {
+                    return null;
+                }
                 tables.set(i, table);
             }
             further.add(new FurtherJoins.Further(table, join.match() == IndexJoin.Match.KEEP_UNMATCHED));

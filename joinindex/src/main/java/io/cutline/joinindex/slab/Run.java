@@ -5,6 +5,7 @@ import io.cutline.shard.column.Codes;
 import java.lang.foreign.MemorySegment;
 import java.util.BitSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
@@ -32,6 +33,7 @@ final class Run {
 
     private final NativeMemory memory;
     private final Map<Stored, Planes> planes = new ConcurrentHashMap<>();
+    private final Map<Optional<Stored>, Ceilings> ceilings = new ConcurrentHashMap<>();
     private final Map<Link, LinkedHomes> links = new ConcurrentHashMap<>();
 
     Run(Table table, MemorySegment directory, MemorySegment firsts, NativeMemory memory) {
@@ -137,6 +139,15 @@ final class Run {
         return planes.get(column);
     }
 
+    /** Null if it has none. */
+    Ceilings ceilings(Optional<Stored> column) {
+        return ceilings.get(column);
+    }
+
+    private boolean lacksCeilings(Optional<Stored> column) {
+        return !ceilings.containsKey(column) && (column.isEmpty() || table.codes(column.get()) != null);
+    }
+
     /** Null if it has none. Otherwise the caller closes their memory. */
     LinkedHomes retain(Link link) {
         LinkedHomes homes = links.get(link);
@@ -146,6 +157,7 @@ final class Run {
     boolean has(Aids aids) {
         return aids.filtered().stream().allMatch(column -> table.codes(column) == null || planes.containsKey(column))
                 && aids.links().stream().allMatch(link -> table.codes(link.column()) == null || links.containsKey(link))
+                && aids.ranked().stream().noneMatch(this::lacksCeilings)
                 && aids.links().containsAll(links.keySet());
     }
 
@@ -155,6 +167,11 @@ final class Run {
         for (Stored column : aids.filtered()) {
             if (table.codes(column) != null && !planes.containsKey(column)) {
                 planes.put(column, Planes.of(table.codes(column), this, checkpoint));
+            }
+        }
+        for (Optional<Stored> column : aids.ranked()) {
+            if (lacksCeilings(column)) {
+                ceilings.put(column, Ceilings.of(column.map(table::codes).orElse(null), this, checkpoint));
             }
         }
         for (Link link : aids.links()) {

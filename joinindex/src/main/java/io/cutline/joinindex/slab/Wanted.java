@@ -2,53 +2,65 @@ package io.cutline.joinindex.slab;
 
 import io.cutline.shard.join.NoRoomException;
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
-import org.apache.lucene.internal.hppc.IntIntHashMap;
 
 /**
- * What a scan wants of one slab, as <i>entries</i>: some slots of one block, for members that have one code and consecutive places. A
- * member is known by a <i>handle</i>, which is its entry and then six bits for its slot. For one thread at a time.
+ * What a scan wants of one slab, as <i>entries</i>: some slots of one block, for members that have one code and, if those matter,
+ * consecutive places. Of the members of one slot, the first comes first. A member is known by a <i>handle</i>, which is its entry and then six bits for its slot. For one thread at a time.
  */
 public final class Wanted {
-    static final int BYTES_PER_ENTRY = 20;
+    private static final int BYTES_PER_ENTRY = 20;
 
     private static final int MOST_ENTRIES = 1 << 25;
+    private static final int FEW_DESCENTS = 8;
+    private static final int BLOCKS_PER_DENSE_ENTRY = 16;
 
-    int[] blocks;
-    long[] slots;
-    int[] codes;
-    int[] firstPlaces;
+    int[] blocks = {};
+    long[] slots = {};
+    int[] codes = {};
+    int[] firstPlaces = {};
     int count;
-
-    /** So many of the first entries are in the order of their blocks. Each of the rest has one slot. */
-    int sorted;
 
     /** By entry, the members whose rows are not wanted, or not any more. Null while there are none. */
     private long[] done;
 
     private final Slots keys;
 
-    Wanted(Slots keys, int expected) {
+    private final boolean keepsPlaces;
+
+    /** Every entry's block is below this. */
+    private int blockLimit;
+
+    /** By block, its last entry plus one. Null unless entries are dense, and can be merged. */
+    private int[] lastOfBlock;
+
+    Wanted(Slots keys, boolean keepsPlaces) {
         this.keys = keys;
-        blocks = new int[expected];
-        slots = new long[expected];
-        codes = new int[expected];
-        firstPlaces = new int[expected];
+        this.keepsPlaces = keepsPlaces;
     }
 
-    void add(int block, long some, int code, int firstPlace) {
-        if (count == blocks.length) {
-            grow();
+    /** Gives how many more bytes it takes. */
+    int add(int block, long some, int code, int firstPlace) {
+        int last = lastOfBlock == null || block >= lastOfBlock.length ? -1 : lastOfBlock[block] - 1;
+        if (last >= 0 && codes[last] == code && (slots[last] & some) == 0) {
+            slots[last] |= some;
+            return 0;
         }
+        int bytes = count == blocks.length ? grow() : 0;
         blocks[count] = block;
         slots[count] = some;
         codes[count] = code;
         firstPlaces[count++] = firstPlace;
+        blockLimit = Math.max(blockLimit, block + 1);
+        if (lastOfBlock != null && block < lastOfBlock.length) {
+            lastOfBlock[block] = count;
+        }
+        return bytes;
     }
 
-    private void grow() {
+    private int grow() {
         if (count >= MOST_ENTRIES) {
             throw new NoRoomException();
         }
@@ -58,6 +70,74 @@ public final class Wanted {
         codes = Arrays.copyOf(codes, length);
         firstPlaces = Arrays.copyOf(firstPlaces, length);
         done = done == null ? null : Arrays.copyOf(done, length);
+        if (!keepsPlaces && lastOfBlock == null && count > Math.max(Long.SIZE, keys.size() >>> 8)) {
+            lastOfBlock = new int[(keys.size() >>> 6) + 1];
+            for (int entry = 0; entry < count; entry++) {
+                lastOfBlock[blocks[entry]] = entry + 1;
+            }
+        }
+        return BYTES_PER_ENTRY * (length - count);
+    }
+
+    /**
+     * Sorts the entries by block, so that each line of memory is fetched once. Those of a block keep their order.
+     *
+     * @param always false if that is only worth it where they are dense
+     */
+    void sort(boolean always) {
+        lastOfBlock = null;
+        int descents = 0;
+        for (int entry = 1; entry < count; entry++) {
+            descents += (blocks[entry] - blocks[entry - 1]) >>> 31;
+        }
+        boolean dense = count >= blockLimit / BLOCKS_PER_DENSE_ENTRY;
+        if (descents > 0 && (always || (dense && descents >= FEW_DESCENTS))) {
+            reorder(dense ? positionsByCounting() : positionsBySorting());
+        }
+    }
+
+    private int[] positionsByCounting() {
+        int[] next = new int[blockLimit + 1];
+        for (int entry = 0; entry < count; entry++) {
+            next[blocks[entry] + 1]++;
+        }
+        for (int block = 0; block < blockLimit; block++) {
+            next[block + 1] += next[block];
+        }
+        int[] positions = new int[count];
+        for (int entry = 0; entry < count; entry++) {
+            positions[entry] = next[blocks[entry]]++;
+        }
+        return positions;
+    }
+
+    private int[] positionsBySorting() {
+        long[] sorted = new long[count];
+        Arrays.setAll(sorted, entry -> (long) blocks[entry] << Integer.SIZE | entry);
+        Arrays.sort(sorted);
+        int[] positions = new int[count];
+        for (int at = 0; at < count; at++) {
+            positions[(int) sorted[at]] = at;
+        }
+        return positions;
+    }
+
+    private void reorder(int[] positions) {
+        Wanted before = fresh();
+        blocks = new int[count];
+        slots = new long[count];
+        codes = new int[count];
+        firstPlaces = new int[count];
+        for (int entry = 0; entry < count; entry++) {
+            int at = positions[entry];
+            blocks[at] = before.blocks[entry];
+            slots[at] = before.slots[entry];
+            codes[at] = before.codes[entry];
+            firstPlaces[at] = before.firstPlaces[entry];
+        }
+        for (int entry = 0; done != null && entry < count; entry++) {
+            done[positions[entry]] = before.done[entry];
+        }
     }
 
     /** The slots of an entry whose rows are still wanted. */
@@ -78,29 +158,6 @@ public final class Wanted {
         return Long.bitCount(slots[handle >>> 6] & ~(-1L << handle));
     }
 
-    /** For each unsorted entry, the last sorted one whose block is no later, or -1. The searches go in step, so none waits for its loads. */
-    private int[] sortedBeforeEach() {
-        int[] found = new int[count - sorted];
-        Arrays.fill(found, -1);
-        for (int step = Integer.highestOneBit(sorted); step > 0; step >>>= 1) {
-            for (int i = 0; i < found.length; i++) {
-                int tried = Math.min(found[i] + step, sorted - 1);
-                found[i] += (tried - found[i]) & ~((blocks[sorted + i] - blocks[tried]) >> 31);
-            }
-        }
-        return found;
-    }
-
-    /** The member of the sorted entries up to this one that has a slot, or -1. */
-    private int handleOf(int slot, int lastEntry) {
-        for (int entry = lastEntry; entry >= 0 && blocks[entry] == slot >>> 6; entry--) {
-            if ((slots[entry] >>> slot & 1) != 0) {
-                return entry << 6 | (slot & 63);
-            }
-        }
-        return -1;
-    }
-
     /** Writes each member's place, or its code. For the code, a handle need not have the slot's bits. */
     public void readTags(int[] handles, int size, boolean places, int[] into) {
         for (int i = 0; places && i < size; i++) {
@@ -114,8 +171,12 @@ public final class Wanted {
     /** Writes the id of each member's key. */
     public void readIds(int[] handles, int size, int[] into) {
         for (int i = 0; i < size; i++) {
-            into[i] = keys.id(blocks[handles[i] >>> 6] << 6 | (handles[i] & 63));
+            into[i] = idOf(handles[i]);
         }
+    }
+
+    private int idOf(int handle) {
+        return keys.id(blocks[handle >>> 6] << 6 | (handle & 63));
     }
 
     /** Keeps, in place, the first row that each member is given, and counts them. Its other rows are then not wanted. */
@@ -135,31 +196,52 @@ public final class Wanted {
 
     /** The same entries, for a scan that leaves members out as it goes. */
     public Wanted fresh() {
-        Wanted same = new Wanted(keys, 0);
+        Wanted same = new Wanted(keys, keepsPlaces);
         same.blocks = blocks;
         same.slots = slots;
         same.codes = codes;
         same.firstPlaces = firstPlaces;
         same.count = count;
-        same.sorted = sorted;
+        same.blockLimit = blockLimit;
         same.done = done == null ? null : done.clone();
         return same;
     }
 
-    /**
-     * Leaves out all but one of the members that share a slot. Once the slab has been
-     * read, the result takes back those whose slot had no row. None may have been left out before, so those that stay out have matched.
-     */
-    public Runnable leaveOutRepeats() {
+    /** Its slots, each once where they are dense, for a scan that asks only which have rows. None may have been left out. */
+    public Wanted union() {
         assert done == null;
-        done = new long[blocks.length];
-        LongStream.Builder pairs = LongStream.builder();
-        visitRepeats(0, (handle, first) -> {
-            leaveOut(handle >>> 6, 1L << handle);
-            pairs.add((long) first << Integer.SIZE | handle);
-        });
-        return () -> pairs.build()
-                .forEach(pair -> done[(int) pair >>> 6] &= done[(int) (pair >>> Integer.SIZE) >>> 6] | ~(1L << pair));
+        if (count < blockLimit / BLOCKS_PER_DENSE_ENTRY) {
+            return fresh();
+        }
+        long[] all = new long[blockLimit];
+        for (int entry = 0; entry < count; entry++) {
+            all[blocks[entry]] |= slots[entry];
+        }
+        Wanted union = new Wanted(keys, true);
+        for (int block = 0; block < blockLimit; block++) {
+            if (all[block] != 0) {
+                union.add(block, all[block], 0, 0);
+            }
+        }
+        return union;
+    }
+
+    /** The same members, of which those are left out whose slots its {@link #union} has left out. */
+    public Wanted lessThoseOf(Wanted union) {
+        union.leaveOut(0, 0);
+        if (count < blockLimit / BLOCKS_PER_DENSE_ENTRY) {
+            return union;
+        }
+        long[] out = new long[blockLimit];
+        for (int entry = 0; entry < union.count; entry++) {
+            out[union.blocks[entry]] = union.done[entry];
+        }
+        Wanted same = fresh();
+        same.done = new long[count];
+        for (int entry = 0; entry < count; entry++) {
+            same.done[entry] = slots[entry] & out[blocks[entry]];
+        }
+        return same;
     }
 
     interface RepeatVisitor {
@@ -167,35 +249,79 @@ public final class Wanted {
     }
 
     /**
-     * Gives each member whose slot one with a lower place has too, and the first of those, among the places from one on. The sorted entries
-     * have no slot twice, and the rest are in the order of their places.
+     * Gives each member whose slot an earlier one has too, and the first of those, among the places from one on. It may miss some unless
+     * the entries are sorted.
      */
     void visitRepeats(int fromPlace, RepeatVisitor visitor) {
-        int[] before = sortedBeforeEach();
-        IntIntHashMap firsts = new IntIntHashMap(count - sorted);
-        for (int entry = sorted; entry < count; entry++) {
-            if (firstPlaces[entry] >= fromPlace) {
-                int handle = entry << 6 | Long.numberOfTrailingZeros(slots[entry]);
-                int slot = blocks[entry] << 6 | (handle & 63);
-                int first = firsts.getOrDefault(slot, -1);
-                if (first < 0) {
-                    first = earlierOf(handleOf(slot, before[entry - sorted]), handle, fromPlace, visitor);
-                    firsts.put(slot, first);
-                }
-                if (first != handle) {
-                    visitor.visit(handle, first);
+        for (int first = 0, end; first < count; first = end) {
+            end = endOfBlock(first);
+            long repeated = repeatedAmong(first, end);
+            int[] firstHandles = repeated == 0 ? null : new int[Long.SIZE];
+            long seen = 0;
+            for (int entry = first; entry < end && repeated != 0; entry++) {
+                for (long left = repeated & slots[entry]; left != 0; left &= left - 1) {
+                    int handle = entry << 6 | Long.numberOfTrailingZeros(left);
+                    if ((seen >>> handle & 1) != 0) {
+                        visitor.visit(handle, firstHandles[handle & 63]);
+                    } else if (place(handle) >= fromPlace) {
+                        seen |= 1L << handle;
+                        firstHandles[handle & 63] = handle;
+                    }
                 }
             }
         }
     }
 
-    /** Of a slot's sorted member, or -1, and its first other one. If the sorted one is the later, it is visited. */
-    private int earlierOf(int atHome, int other, int fromPlace, RepeatVisitor visitor) {
-        if (atHome >= 0 && place(atHome) > place(other)) {
-            visitor.visit(atHome, other);
-            return other;
+    private int endOfBlock(int first) {
+        int end = first + 1;
+        while (end < count && blocks[end] == blocks[first]) {
+            end++;
         }
-        return atHome >= 0 && place(atHome) >= fromPlace ? atHome : other;
+        return end;
+    }
+
+    /** The slots that several of these entries have. */
+    private long repeatedAmong(int from, int to) {
+        long seen = 0;
+        long repeated = 0;
+        for (int entry = from; entry < to; entry++) {
+            repeated |= seen & slots[entry];
+            seen |= slots[entry];
+        }
+        return repeated;
+    }
+
+    /**
+     * Those of its members whose rows may have a sum above this, with those of their key. Its entries are sorted.
+     *
+     * @param column empty for a count of rows
+     */
+    public Wanted above(double sum, Optional<Stored> column, SlabView slab) {
+        Ceilings ceilings = slab.run.ceilings(column);
+        if (ceilings == null || sum < 0) {
+            return this;
+        }
+        int level = Ceilings.leastLevelAbove(sum);
+        long[] inTail = slab.chains.withRows();
+        Wanted some = new Wanted(keys, true);
+        for (int first = 0, end; first < count; first = end) {
+            end = endOfBlock(first);
+            int block = blocks[first];
+            long may = ceilings.reaching(block, level)
+                    | inTail[Math.min(block, inTail.length - 1)]
+                    | repeatedAmong(first, end);
+            for (int entry = first; entry < end && may != 0; entry++) {
+                // Each alone, so that it keeps its place.
+                for (long left = open(entry) & may; left != 0; left &= left - 1) {
+                    some.add(
+                            block,
+                            Long.lowestOneBit(left),
+                            codes[entry],
+                            place(entry << 6 | Long.numberOfTrailingZeros(left)));
+                }
+            }
+        }
+        return some;
     }
 
     /** The handles of the members that have been left out. */
@@ -211,12 +337,20 @@ public final class Wanted {
 
     /** Sets the bits of their places. */
     public void markLeftOut(AtomicLongArray places) {
+        int word = 0;
+        long held = 0;
         for (int entry = 0; entry < count; entry++) {
             long bits = Long.compress(done[entry], slots[entry]);
             int first = firstPlaces[entry];
-            mark(places, first >>> 6, bits << first);
-            mark(places, (first >>> 6) + 1, bits >>> 1 >>> ~first);
+            if (first >>> 6 != word) {
+                mark(places, word, held);
+                word = first >>> 6;
+                held = 0;
+            }
+            held |= bits << first;
+            mark(places, word + 1, bits >>> 1 >>> ~first);
         }
+        mark(places, word, held);
     }
 
     private static void mark(AtomicLongArray places, int word, long bits) {
@@ -246,16 +380,35 @@ public final class Wanted {
 
         public void read(int[] handles, int size, int[] into) {
             for (int i = 0; i < size; i++) {
-                into[i] = firsts[handles[i] >>> 6] + rankInEntry(handles[i]);
+                into[i] = rankOf(handles[i]);
             }
+        }
+
+        private int nextHandle(int rank) {
+            while (firsts[lastEntry + 1] <= rank) {
+                lastEntry++;
+            }
+            return lastEntry << 6
+                    | Long.numberOfTrailingZeros(Long.expand(1L << (rank - firsts[lastEntry]), slots[lastEntry]));
         }
 
         /** The place of a rank, which is no lower than the one before. */
         public int nextPlace(int rank) {
-            while (firsts[lastEntry + 1] <= rank) {
-                lastEntry++;
-            }
-            return firstPlaces[lastEntry] + rank - firsts[lastEntry];
+            return place(nextHandle(rank));
+        }
+
+        /** The same for the id of its key. */
+        public int nextId(int rank) {
+            return idOf(nextHandle(rank));
+        }
+
+        /** Adds the totals of each key's later members to those of its first. The entries are sorted. */
+        public void mergeRepeats(Tally totals) {
+            visitRepeats(0, (handle, first) -> totals.merge(rankOf(handle), rankOf(first)));
+        }
+
+        private int rankOf(int handle) {
+            return firsts[handle >>> 6] + rankInEntry(handle);
         }
     }
 
@@ -270,11 +423,11 @@ public final class Wanted {
 
     /** One of some shares that have no slot in common. */
     public Wanted share(int share, int shares) {
-        Wanted some = new Wanted(keys, count / shares + 1);
+        Wanted some = new Wanted(keys, true);
         for (int entry = 0; entry < count; entry++) {
             if ((blocks[entry] >>> 2) % shares == share) {
                 some.add(blocks[entry], slots[entry], codes[entry], firstPlaces[entry]);
-                some.sorted += entry < sorted ? 1 : 0;
+
                 if (done != null) {
                     some.leaveOut(some.count - 1, done[entry]);
                 }

@@ -17,6 +17,7 @@ import io.cutline.core.memory.MemoryPool;
 import io.cutline.core.memory.MemoryUse;
 import io.cutline.joinindex.build.MadeUpJoins.Kind;
 import io.cutline.joinindex.build.MadeUpJoins.Query;
+import io.cutline.joinindex.classes.ClassFollower;
 import io.cutline.joinindex.scan.IndexedJoins;
 import io.cutline.joinindex.slab.Aids;
 import io.cutline.joinindex.slab.LearntNumbers;
@@ -37,14 +38,18 @@ import io.cutline.shard.join.Morsels;
 import io.cutline.shard.join.NumberSource;
 import io.cutline.shard.join.Readiness;
 import io.cutline.shard.join.Totaller;
+import io.cutline.shard.numbering.ClassChanges;
+import io.cutline.shard.numbering.ClassPage;
 import io.cutline.shard.numbering.Extent;
 import io.cutline.shard.numbering.KeysByNumber;
 import io.cutline.shard.numbering.NumberSet;
 import io.cutline.shard.numbering.Renumbering;
 import io.cutline.shard.part.LiveShard;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -58,6 +63,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -70,6 +76,7 @@ import java.util.function.BiFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import jdk.jfr.Recording;
 import org.apache.lucene.util.IOUtils;
 import org.apache.lucene.util.LongHeap;
 
@@ -80,13 +87,19 @@ import org.apache.lucene.util.LongHeap;
  * is checked against plain loops.
  *
  * <p>It needs a heap of 14 GB and 7 GB beside that. {@code -Dscale=10} shrinks it, {@code -Dunordered=true} numbers in no useful
- * order, {@code -Ddrift} gives the minutes of supplier writes, {@code -Dunmerged} those of order writes, {@code -Dbrief=true} leaves out the open loops,
- * {@code -Dunaided=true} also times runs without their aids, and {@code -Dfolder} also times saving there and reading back.
+ * order, {@code -Dclasses=false} lays rows out without classes, {@code -Dunmoved} gives the minutes of supplier writes since the build,
+ * {@code -Ddrift} gives the minutes of supplier writes, {@code -Dunmerged} those of order writes, {@code -Dbrief=true} leaves out the open loops,
+ * {@code -Dprofile} names a folder for flight recordings, {@code -Dunaided=true} also times runs without their aids, and {@code -Dfolder} also times saving there and reading back.
  */
 final class JoinIndexBenchmark {
     private static final UUID INDEX = new UUID(1, 1);
     private static final int SHARDS = 34;
     private static final int CORES = Runtime.getRuntime().availableProcessors();
+
+    private static final boolean BY_CLASSES = Boolean.parseBoolean(System.getProperty("classes", "true"));
+
+    /** Of each shard, about two seconds of them. */
+    private static final int UNFOLDED_WRITES = 32 / MadeUpData.SCALE;
 
     private record Request(Query query, List<IndexJoin> joins, long digest) {}
 
@@ -144,7 +157,13 @@ final class JoinIndexBenchmark {
                         .map(query -> query.joins(suppliers, buyers))
                         .toList());
         timed("learning the numbers, and spelling them", () -> learn(joins));
+        timed("loading the classes", () -> followClasses(Integer.MAX_VALUE));
         timed("making orders, and building the slabs", this::build);
+        timed("following the classes", () -> {
+            followClasses(UNFOLDED_WRITES);
+            slabs.homes().follow(demand.learner.order(), crew.checkpoint());
+            return followClasses(0);
+        });
         IntStream.range(0, MadeUpData.ORDER_WRITES).forEach(_ -> write());
         cut = readers();
         tasks = List.of(cut);
@@ -162,14 +181,19 @@ final class JoinIndexBenchmark {
         IntStream.range(0, 2)
                 .forEach(_ -> demand.keeper.projection().orElseThrow().advance());
         IntStream.range(0, MadeUpData.ORDER_WRITES / 300).forEach(_ -> write());
-        List<Request> requests = IntStream.range(0, digests.length)
+        List<Request> byNumbers = IntStream.range(0, digests.length)
                 .mapToObj(i -> new Request(MadeUpJoins.ALL.get(i), joins.get(i), digests[i]))
                 .toList();
+        demand.wanted.links().forEach(KeyTranslator::renewLink);
+        List<Request> requests = byNumbers.stream().map(this::byClasses).toList();
         if (Boolean.getBoolean("unaided")) {
             measure("without planes or stored homes", requests);
         }
         timed("planes and stored homes", () -> {
-            demand.wanted.links().forEach(KeyTranslator::renewLink);
+            requests.stream()
+                    .filter(request -> request.query().kind() == Kind.TOP)
+                    .limit(1)
+                    .forEach(this::answer);
             demand.keeper.aid(crew);
             return slabs;
         });
@@ -186,12 +210,17 @@ final class JoinIndexBenchmark {
                 demand.keeper.projection().orElseThrow().heapBytes() >> 20);
         measure("as a node has it", requests);
         measureNewest(requests);
-        tasks = List.of(cut.subList(0, SHARDS / 3), cut.subList(SHARDS / 3, SHARDS));
-        measure("as two tasks, for a third of the shards and for the rest", requests);
-        tasks = List.of(cut);
+        if (BY_CLASSES) {
+            measure("all by numbers", byNumbers);
+            measureNewest(byNumbers);
+        }
+        Optional.ofNullable(System.getProperty("profile")).ifPresent(folder -> profile(Path.of(folder), requests));
         if (Boolean.getBoolean("brief")) {
             return;
         }
+        tasks = List.of(cut.subList(0, SHARDS / 3), cut.subList(SHARDS / 3, SHARDS));
+        measure("as two tasks, for a third of the shards and for the rest", requests);
+        tasks = List.of(cut);
 
         mix(100, requests, () -> {});
         mix(150, requests, () -> {});
@@ -199,6 +228,48 @@ final class JoinIndexBenchmark {
         if (System.getProperty("folder") != null) {
             saveAndRead(Path.of(System.getProperty("folder")).resolve("join-index"));
         }
+    }
+
+    /** Has the node hear of the changes until so many writes of each shard ago. */
+    private ProjectionDemand followClasses(long writesAgo) {
+        List<IndexJoin> joins = MadeUpJoins.ALL.stream()
+                .filter(_ -> BY_CLASSES)
+                .flatMap(query -> query.byClasses(suppliers, buyers, writesAgo).stream())
+                .flatMap(List::stream)
+                .toList();
+        joins.forEach(join -> followerOf(join).notice(join.classes().orElseThrow()));
+        if (!joins.stream()
+                .allMatch(join -> followerOf(join)
+                        .choose(join.classes().orElseThrow(), true)
+                        .isPresent())) {
+            throw new IllegalStateException("the classes were not learnt");
+        }
+        return demand;
+    }
+
+    private ClassFollower followerOf(IndexJoin join) {
+        return (join.column() == 0
+                        ? demand.learner
+                        : demand.wanted.links().iterator().next())
+                .follower();
+    }
+
+    /** The largest sums by key are checked against the same scan without bounds. */
+    private Request byClasses(Request request) {
+        List<IndexJoin> joins = request.query()
+                .byClasses(suppliers, buyers, 0)
+                .filter(_ -> BY_CLASSES)
+                .orElse(request.joins());
+        if (!givesKeys(joins)) {
+            return new Request(request.query(), joins, request.digest());
+        }
+        try (Morsels morsels = open(request.query().spec(), joins, cut).orElseThrow()) {
+            return new Request(request.query(), joins, MadeUpDigests.largest(morsels, false));
+        }
+    }
+
+    private static boolean givesKeys(List<IndexJoin> joins) {
+        return joins.getFirst().givesPlaces() && joins.getFirst().classes().isPresent();
     }
 
     private List<ShardReader> readers() {
@@ -221,6 +292,22 @@ final class JoinIndexBenchmark {
 
     private ProjectionDemand learn(List<List<IndexJoin>> joins) {
         projections.learnFrom(new NumberSource() {
+            @Override
+            public CompletableFuture<List<Optional<ClassPage>>> pages(Subject subject, List<PageWanted> wanted) {
+                MadeUpClasses classes = (subject.origin().equals(suppliers.origin) ? suppliers : buyers).classes;
+                return CompletableFuture.completedFuture(wanted.stream()
+                        .map(page -> Optional.of(classes.page(subject, page.shard())))
+                        .toList());
+            }
+
+            @Override
+            public CompletableFuture<List<Optional<ClassChanges>>> changes(
+                    Subject subject, List<ChangesWanted> wanted) {
+                return CompletableFuture.completedFuture(wanted.stream()
+                        .map(some -> Optional.of(suppliers.classes.changes(subject, some)))
+                        .toList());
+            }
+
             @Override
             public CompletableFuture<List<Optional<KeysByNumber>>> spell(List<Range> ranges) {
                 return answer(ranges, MadeUpOrigin::spell);
@@ -259,7 +346,7 @@ final class JoinIndexBenchmark {
     private Slabs build() {
         List<Stored> columns = demand.wanted.columns();
         MadeUpData.STATUSES.forEach(columns.getLast().dictionary()::intern);
-        Projection projection = demand.keeper.create(MadeUpData.ORDERS);
+        Projection projection = demand.keeper.create(MadeUpData.ORDERS, crew.checkpoint());
         slabs = projection.slabs();
         List<Member> members = live.stream()
                 .map(shard -> new Member(shard.settings().shard(), shard, columns, shard.maxSeqNo()))
@@ -337,6 +424,13 @@ final class JoinIndexBenchmark {
 
     /** On as many threads as the caller's task can have. */
     private void answer(Request request) {
+        if (givesKeys(request.joins())) {
+            try (Morsels morsels =
+                    open(request.query().spec(), request.joins(), cut).orElseThrow()) {
+                require(request, MadeUpDigests.largest(morsels, true));
+                return;
+            }
+        }
         LongAdder digest = new LongAdder();
         var matched = new AtomicLongArray(
                 request.query().kind() == Kind.IDLE ? request.joins().getFirst().size() / Long.SIZE + 1 : 0);
@@ -360,7 +454,11 @@ final class JoinIndexBenchmark {
         for (int word = 0; word < matched.length(); word++) {
             digest.add(digestOf(word, matched.get(word)));
         }
-        if (digest.sum() != request.digest()) {
+        require(request, digest.sum());
+    }
+
+    private static void require(Request request, long digest) {
+        if (digest != request.digest()) {
             throw new AssertionError("a wrong answer to " + request.query());
         }
     }
@@ -394,8 +492,28 @@ final class JoinIndexBenchmark {
                         .collect(Collectors.joining(", ")));
     }
 
+    /** Records each kind by itself, in a file of its name. */
+    private void profile(Path folder, List<Request> requests) {
+        Map<String, Runnable> kinds = new TreeMap<>(Map.of("NEWEST", newestOf(requests)));
+        requests.stream()
+                .collect(Collectors.groupingBy(request -> request.query().kind()))
+                .forEach((kind, some) -> kinds.put(kind.name(), () -> some.forEach(this::answer)));
+        kinds.forEach((name, work) -> {
+            try (Recording recording = new Recording()) {
+                recording.enable("jdk.ExecutionSample").withPeriod(Duration.ofMillis(1));
+                recording.start();
+                for (long start = System.nanoTime(); System.nanoTime() - start < 2e9; ) {
+                    work.run();
+                }
+                recording.dump(folder.resolve(name + ".jfr"));
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
+    }
+
     /** The newest rows of {@code spend}'s suppliers, by a sort with a bound. They are checked against the same scan without one. */
-    private void measureNewest(List<Request> requests) {
+    private Runnable newestOf(List<Request> requests) {
         var spec = new ScanSpec(MadeUpJoins.COLUMNS, Expr.TRUE, List.of(), List.of(3));
         List<List<IndexJoin>> sets = requests.stream()
                 .filter(request -> request.query().kind() == Kind.SPEND)
@@ -404,18 +522,25 @@ final class JoinIndexBenchmark {
         List<Object> expected = sets.stream()
                 .map(joins -> hundredth(spec, joins, Optional.empty()))
                 .toList();
-        long nanos = 0;
-        for (int round = 0; round < 10; round++) {
-            nanos = -ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+        return () -> {
             if (!sets.stream()
                     .map(joins -> hundredth(spec, joins, Optional.of(new SortKey(3, true, true))))
                     .toList()
                     .equals(expected)) {
                 throw new AssertionError("a sort lost rows");
             }
+        };
+    }
+
+    private void measureNewest(List<Request> requests) {
+        Runnable all = newestOf(requests);
+        long nanos = 0;
+        for (int round = 0; round < 30; round++) {
+            nanos = -ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+            all.run();
             nanos += ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
         }
-        print("CPU-ms for the newest hundred rows of a set: %.1f", nanos / 1e6 / sets.size());
+        print("CPU-ms for the newest hundred rows of a set: %.2f", nanos / 1e6 / MadeUpJoins.EACH);
     }
 
     private Object hundredth(ScanSpec spec, List<IndexJoin> joins, Optional<SortKey> sort) {
@@ -479,11 +604,11 @@ final class JoinIndexBenchmark {
                 nanos[nanos.length - 1] / 1e6);
     }
 
-    /** The queries go on asking in the old epoch, which is then the slow way. */
+    /** The slabs that are due are written afresh too. */
     private void renumber() {
         suppliers.renumber(0);
         learn(demand.learner, suppliers.select(0, (_, _, _) -> NONE, false, IndexJoin.Match.PAIRS));
-        timed("rewriting the largest slab for a new epoch, beside these joins", () -> {
+        timed("a new epoch, and the slabs that are due, beside these joins", () -> {
             demand.keeper.tidy(crew.checkpoint());
             return slabs;
         });

@@ -10,9 +10,12 @@ import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.Op;
 import io.cutline.shard.ScanSpec;
 import io.cutline.shard.join.IndexJoin;
+import io.cutline.shard.numbering.ClassSet;
 import io.cutline.shard.numbering.NumberSet;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
@@ -27,7 +30,7 @@ final class MadeUpJoins {
             new Column("created", Type.BIGINT),
             new Column("status", Type.TEXT));
 
-    private static final int EACH = Integer.getInteger("queries", 32);
+    static final int EACH = Integer.getInteger("queries", 32);
     private static final double[] COUNTRIES = MadeUpData.cumulative(40, rank -> 1.0 / rank);
     private static final double[] CATEGORIES = MadeUpData.cumulative(50, rank -> 1.0 / rank);
 
@@ -104,6 +107,27 @@ final class MadeUpJoins {
                     filter,
                     List.of(),
                     kind == Kind.IDLE ? List.of(0) : List.of(kind == Kind.THREEWAY ? 2 : 0, 1));
+        }
+
+        /** The same joins by classes, as of so many writes of each shard ago. Empty if it has to go by numbers. */
+        Optional<List<IndexJoin>> byClasses(MadeUpOrigin suppliers, MadeUpOrigin buyers, long writesAgo) {
+            if (kind != Kind.SPEND && kind != Kind.THREEWAY && kind != Kind.TOP) {
+                return Optional.empty();
+            }
+            Map<Integer, int[]> ranges = kind == Kind.TOP
+                    ? Map.of(MadeUpData.CATEGORY, new int[] {value, value}, MadeUpData.VERIFIED, new int[] {1, 1})
+                    : Map.of(MadeUpData.COUNTRY, new int[] {value, value}, MadeUpData.RATING, new int[] {
+                        30 + 5 * (n % 4), 50
+                    });
+            ClassSet members =
+                    suppliers.classes.select(ranges, kind == Kind.SPEND ? MadeUpData.CATEGORY : NONE, writesAgo);
+            var first = new IndexJoin(0, suppliers.origin, members, kind == Kind.TOP, IndexJoin.Match.PAIRS);
+            ClassSet tier =
+                    buyers.classes.select(Map.of(MadeUpData.TIER, new int[] {n % 3, n % 3}), MadeUpData.REGION, 0);
+            return Optional.of(
+                    kind == Kind.THREEWAY
+                            ? List.of(first, new IndexJoin(2, buyers.origin, tier, false, IndexJoin.Match.PAIRS))
+                            : List.of(first));
         }
 
         List<IndexJoin> joins(MadeUpOrigin suppliers, MadeUpOrigin buyers) {

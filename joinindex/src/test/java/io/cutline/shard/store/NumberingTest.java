@@ -159,6 +159,38 @@ class NumberingTest {
     }
 
     @Test
+    void fetchedColumnsAreLaidOutAndStayRightAtEveryCut() throws IOException {
+        apply(200, i -> document("d" + i, "k" + i, i));
+        renumber(0);
+        long before = copy.shard.maxSeqNo();
+        try (ShardReader old = Scans.open(copy.shard, before)) {
+            apply(document("d1", "k1", -1), delete("d2"));
+            List<List<Object>> first = fetchAll(old);
+            assertThat(first).hasSize(200).contains(List.of("d1", 1L), List.of("d2", 2L));
+            copy.pass(1);
+            long oneColumn = copy.numberings().bytes();
+            copy.pass(1);
+            assertThat(copy.numberings().bytes()).as("with the second laid out").isGreaterThan(oneColumn + 200);
+            apply(document("d3", "k3", -3));
+
+            assertThat(fetchAll(old)).isEqualTo(first);
+            try (ShardReader newest = Scans.open(copy.shard, copy.shard.maxSeqNo())) {
+                assertThat(fetchAll(newest).subList(0, 4))
+                        .containsExactly(List.of("d0", 0L), List.of("d1", -1L), List.of("d3", -3L), List.of("d4", 4L));
+            }
+        }
+    }
+
+    private List<List<Object>> fetchAll(ShardReader reader) {
+        var spec = new ScanSpec(List.of(Column.ID, BY_N), Expr.TRUE, List.of(), List.of(0, 1));
+        return Scans.boxed(copy.numberings()
+                .scanner(OneShard.INDEX, KEY, spec)
+                .fetch(reader, extent().name(), IntStream.range(0, 200).toArray(), MemoryAccount.small())
+                .orElseThrow()
+                .rows());
+    }
+
+    @Test
     void aLargeShardThatOpensIsWarmingUntilItsNumbersAreBack() throws IOException {
         Limits roomy = OneShard.ROOMY;
         copy.close();
@@ -489,6 +521,8 @@ class NumberingTest {
 
         apply(3500, i -> document("d" + 7 * i, "k" + 7 * i % 3, i % 4));
         assertThat(bytesOf(n(Op.EQ, 1))).isGreaterThan(1000);
+        assertThat(scanFor(100, Column.ID, n(Op.EQ, 1))).isEmpty();
+        apply(9000, i -> document("d" + 3 * i, "k0", i % 4));
         assertThat(scanFor(100, Column.ID, n(Op.EQ, 1)))
                 .containsExactly(new Write.Renumber(Column.ID, List.of(BY_N), 1));
         assertThat(bytesOf(n(Op.EQ, 1))).isLessThan(10);
@@ -499,6 +533,18 @@ class NumberingTest {
     }
 
     @Test
+    void filtersThatTakeTurnsDoNotHaveAShardSortedAgainAndAgain() throws IOException {
+        apply(30_000, i -> document("d" + i, "k" + i % 10_007, 7919L * i % 10_009));
+        Expr byKey = Exprs.compare(Op.GE, new Expr.Ref(1, Type.TEXT), new Expr.Literal(Type.TEXT, "k7"));
+        int epochs = 0;
+        for (int turn = 0; turn < 4; turn++) {
+            epochs += scanFor(100 << turn, Column.ID, turn % 2 == 0 ? n(Op.GE, 7000) : byKey)
+                    .size();
+        }
+        assertThat(epochs).isEqualTo(2);
+    }
+
+    @Test
     void aShardIsRenewedOnlyWhenThoseBeforeItHaveHadTheirTime() throws IOException {
         copy.close();
         var thousandth = new ShardStore.Settings(OneShard.INDEX, 0, 1000, 1000);
@@ -506,7 +552,7 @@ class NumberingTest {
         apply(15_000, i -> document("d" + i, "k", i % 4));
         assertThat(scanFor(40, Column.ID, n(Op.EQ, 1))).hasSize(1);
 
-        apply(3000, i -> document("d" + i, "k", i % 3));
+        apply(9500, i -> document("d" + i, "k", i % 3));
         assertThat(scanFor(30, Column.ID, n(Op.EQ, 1))).isEmpty();
         copy.pass(100);
         assertThat(proposals).isEmpty();
