@@ -139,6 +139,7 @@ Every entry is listed below by subject, with the earlier or more basic ones firs
 - [Files that rot while a node runs](rotting-files.md)
 - [Known losses, and keeping what is sound](known-losses.md)
 - [Witnesses: noticing a group that has gone back](witnesses.md)
+- [Gates, tickets and witnesses before an upgrade is finished](before-the-upgrade-is-finished.md)
 - [What deletes data](what-deletes-data.md)
 - [A replica's life as a pure function](replica-life.md)
 - [Taking back a deleted or forgotten index](adopt.md)

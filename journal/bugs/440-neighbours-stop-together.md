@@ -6,7 +6,7 @@ Found by a model's independent test, with `neighbours_stop_together.py`.
 
 **The cause.** [`SecondClock`](../second-clock.md) took the word of the quickest peer, which is the likeliest to share the host.
 
-**The fix.** Where the metadata has five voters, and so outlasts two failures, two peers must have answered. If no second one does within 400 ms, it is out of reach, and one will do.
+**The fix.** Where three other nodes are up, two must have answered. It first took five voters, which left the bug among four nodes. If no second one does within 400 ms, it is out of reach, and one will do.
 
 | who vouches | why not |
 | --- | --- |
@@ -14,8 +14,8 @@ Found by a model's independent test, with `neighbours_stop_together.py`.
 | a peer of another zone | Most clusters name no zones |
 | every node | Any silent one would hold up every query |
 
-No number is enough for any suspension: the nodes that stood still see just what they would if the others were slow. Only a new cut proves freshness with no clock, and `latest` waits for one.
+**What is left** is three such guests, or two among three nodes. Each further voucher would cost a probe more, and no number is enough for every suspension: the nodes that stood still see just what they would if the others were slow. Only a new cut proves freshness with no clock, and `latest` waits for one.
 
-**The cost.** A second probe, for a query that gets replies from fewer than two nodes. Among five voters of which only two are near each other, such a query waits for a distant one.
+**The cost.** A second probe, for a query that gets replies from fewer than two nodes. Where a node has only one near peer, such a query waits for a distant one.
 
-**The test.** `SecondClockTest.amongFiveVotersANeighbour…` failed before.
+**The test.** `SecondClockTest.amongFourNodesANeighbour…` failed before.

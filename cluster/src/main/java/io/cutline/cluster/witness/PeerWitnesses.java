@@ -28,6 +28,7 @@ public final class PeerWitnesses {
     private static final long MOST_USUAL_NANOS = Duration.ofMillis(100).toNanos();
     private static final int WIDEN_BY = 3;
     private static final Duration PATIENCE = OtherClocks.CATCH_UP_PATIENCE;
+    private static final Duration TRY_AGAIN_EVERY = Duration.ofMillis(200);
     private static final Duration CALL_LIMIT = Duration.ofSeconds(5);
 
     @Since(value = 9, early = true)
@@ -103,11 +104,23 @@ public final class PeerWitnesses {
                 nextPeers(WIDEN_BY).forEach(peer -> call(peer, sight, ended));
                 widenAfter(Collections.min(List.of(total, PATIENCE.minus(total))), total, sight, ended);
             } else if (!ended.isDone()) {
+                boolean isNews = !areOutOfReach;
                 areOutOfReach = true;
                 ended.complete(null);
+                if (isNews) {
+                    tellUntilHeard(sight);
+                }
             }
         });
         ended.thenRun(timer::cancel);
+    }
+
+    /** Otherwise the first writes after a partition would go unwitnessed, however long ago it had healed. */
+    private void tellUntilHeard(Sight sight) {
+        if (areOutOfReach) {
+            nextPeers(1).forEach(peer -> call(peer, sight, CompletableFuture.completedFuture(null)));
+            scheduler.schedule(TRY_AGAIN_EVERY, () -> tellUntilHeard(sight));
+        }
     }
 
     private void call(String peer, Sight sight, CompletableFuture<Void> ended) {

@@ -84,6 +84,23 @@ class WitnessSimulationTest {
         });
     }
 
+    @Test
+    void itWaitsForAPeerAgainOnceAPartitionHasHealed() {
+        Seeds.run(20, 100, seed -> {
+            WitnessWorld world = new WitnessWorld(seed, Bug.NONE);
+            if (world.voters.size() == 1) {
+                world.sim.run(Duration.ofSeconds(1));
+                world.sim.network().isolate(world.leader(), world.names);
+                write(world, world.leader());
+                world.sim.network().heal();
+                world.sim.run(Duration.ofSeconds(1));
+                world.bystanders().forEach(peer -> world.sim.network().slowDown(peer, Duration.ofMillis(5)));
+
+                assertThat(timeOfALocalWrite(world)).isGreaterThan(Duration.ofMillis(5));
+            }
+        });
+    }
+
     private static Duration timeOfALocalWrite(WitnessWorld world) {
         Answer answer = write(world, world.leader());
         return Duration.ofNanos(answer.answeredNanos() - answer.sentNanos());

@@ -55,6 +55,11 @@ final class PeerClocks {
         return twice.byAtLeast(2);
     }
 
+    /** The peers that gave {@link #vouchedTwiceNanos}. */
+    List<String> lastTwoVouchers() {
+        return twice.pair();
+    }
+
     /** For when no second peer answers that has been known all along. */
     void makeDoWithOne() {
         twice.raiseSecondTo(vouchedNanos);

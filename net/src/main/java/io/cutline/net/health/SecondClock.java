@@ -4,6 +4,7 @@ import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.NodeInfo;
 import io.cutline.metadata.OtherClocks;
 import io.cutline.net.transport.ClockReading;
 import java.time.Duration;
@@ -21,8 +22,7 @@ import java.util.stream.Stream;
  * Finds the time that this node's clock has missed, by its peers' clocks and by the wall clock. Every reply carries a reading, so a peer is probed
  * only for a caller that gets no reply otherwise. Callers share their probes. Thread-safe.
  *
- * <p>The nearest peer may share this node's host, and so its stops. A cluster whose metadata outlasts two failures therefore has two peers vouch
- * for each {@link #check}.
+ * <p>The nearest peer may share this node's host, and so its stops. Where three others are up, two must therefore vouch for each {@link #check}.
  */
 public final class SecondClock implements OtherClocks {
     /** When callers have waited this long, more peers are asked. So a peer that turns slow or dies costs about this much, once. */
@@ -32,7 +32,6 @@ public final class SecondClock implements OtherClocks {
     private static final long MOST_WIDENING_GAP_NANOS = Duration.ofMillis(100).toNanos();
 
     private static final int WIDEN_BY = 3;
-    private static final int VOTERS_FOR_TWO_FAILURES = 5;
 
     /** A caller that comes while probes are out shares the next ones, but does not wait for a distant peer to answer these. */
     private static final long MOST_SHARING_NANOS = Duration.ofMillis(2).toNanos();
@@ -61,7 +60,7 @@ public final class SecondClock implements OtherClocks {
 
     private volatile boolean outOfReach;
     private Optional<String> quickest = Optional.empty();
-    private Optional<String> runnerUp = Optional.empty();
+    private List<String> quickestTwo = List.of();
     private int probedPeers;
     private long chosenNanos;
     private long probedNanos = Long.MIN_VALUE;
@@ -128,13 +127,12 @@ public final class SecondClock implements OtherClocks {
             if (reading.rpc().name().equals(Peer.PROBE.name())) {
                 // Of probes that went out together, each was sent a moment after the last.
                 if (isFirst && reading.sentNanos() > chosenNanos) {
-                    runnerUp = runnerUp.equals(Optional.of(reading.node())) ? quickest : runnerUp;
+
                     quickest = Optional.of(reading.node());
                     chosenNanos = scheduler.nanoTime();
-                } else if (twiceNanos < chosenNanos
-                        && peers.vouchedTwiceNanos() > twiceNanos
-                        && !quickest.equals(Optional.of(reading.node()))) {
-                    runnerUp = Optional.of(reading.node());
+                }
+                if (twiceNanos < probedNanos && peers.vouchedTwiceNanos() >= probedNanos) {
+                    quickestTwo = peers.lastTwoVouchers();
                 }
             } else if (reading.rpc().lane() == Rpc.Lane.QUERY) {
                 tasks.add(reading.node(), reading.sentNanos());
@@ -175,7 +173,7 @@ public final class SecondClock implements OtherClocks {
             return Check.NONE;
         }
         long beganNanos = scheduler.nanoTime();
-        int needed = state.get().metadata().members().size() >= VOTERS_FOR_TWO_FAILURES ? 2 : 1;
+        int needed = hasAPeerToSpare() ? 2 : 1;
         if (!repliesCome) {
             probeAfter(beganNanos, needed);
         }
@@ -192,6 +190,17 @@ public final class SecondClock implements OtherClocks {
         return isVouched(nanos, 1) || isAlone()
                 ? CompletableFuture.completedFuture(true)
                 : await(nanos, patience, 1).handle((_, failure) -> failure == null);
+    }
+
+    /** Whether two peers would still answer if one fell silent. */
+    private boolean hasAPeerToSpare() {
+        int up = 0;
+        for (NodeInfo node : state.get().nodes().values()) {
+            if (node.up() && !node.name().equals(self) && ++up > 2) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Nothing can change in such a cluster while this node stands still. */
@@ -229,10 +238,7 @@ public final class SecondClock implements OtherClocks {
             }
             probedNanos = now;
             probedPeers = needed;
-            chosen = Stream.concat(quickest.stream(), runnerUp.stream())
-                    .distinct()
-                    .limit(needed)
-                    .toList();
+            chosen = needed == 1 ? quickest.stream().toList() : quickestTwo;
             if (chosen.size() < needed) {
                 chosen = Stream.concat(chosen.stream(), peers.nodes().stream())
                         .distinct()

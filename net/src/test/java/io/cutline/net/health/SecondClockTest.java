@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Transport;
 import io.cutline.metadata.ClusterState;
-import io.cutline.metadata.GroupInfo;
 import io.cutline.metadata.NodeInfo;
 import io.cutline.metadata.OtherClocks;
 import io.cutline.net.transport.ClockReading;
@@ -17,7 +16,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -40,13 +38,11 @@ class SecondClockTest {
     private final Transport transport = new Stamping();
     private Duration wallStep = Duration.ZERO;
     private int probes;
-    private List<String> voters = List.of();
     private final SecondClock clock = new SecondClock(
             new PeerHealth(transport, a),
             a,
             () -> Instant.EPOCH.plusNanos(a.nanoTime()).plus(wallStep),
-            () -> new ClusterState(1, nodes, Map.of())
-                    .withVoters(new GroupInfo(new UUID(0, 0), 0, 0, this.voters, this.voters)));
+            () -> new ClusterState(1, nodes, Map.of()));
 
     private final class Stamping implements Transport {
         @Override
@@ -252,19 +248,18 @@ class SecondClockTest {
     }
 
     /** Node b is near, and on the same host. */
-    private void growToFiveVoters() {
-        start("d", "e");
-        voters = List.of("a", "b", "c", "d", "e");
-        Stream.of("c", "d", "e").forEach(far -> sim.network().slowDown("a", far, Duration.ofMillis(3)));
-        call("b", "c", "d", "e");
+    private void growToFourNodes() {
+        start("d");
+        Stream.of("c", "d").forEach(far -> sim.network().slowDown("a", far, Duration.ofMillis(3)));
+        call("b", "c", "d");
         assertThat(checkWithin(MOMENT)).isCompletedWithValue(true);
     }
 
     @Test
-    void amongFiveVotersANeighbourThatStoodStillTooDoesNotVouchAlone() {
-        growToFiveVoters();
+    void amongFourNodesANeighbourThatStoodStillTooDoesNotVouchAlone() {
+        growToFourNodes();
         long before = a.nanoTime();
-        Stream.of("c", "d", "e").forEach(far -> node(far).clock().jump(STOP));
+        Stream.of("c", "d").forEach(far -> node(far).clock().jump(STOP));
 
         assertThat(checkWithin(MOMENT.multipliedBy(2))).isCompletedWithValue(false);
         assertThat(lostSince(before)).isBetween(STOP, STOP.plus(MOMENT));
@@ -272,9 +267,9 @@ class SecondClockTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"b", "c", "d", "e"})
-    void amongFiveVotersASilentPeerIsWaitedForOnce(String silent) {
-        growToFiveVoters();
+    @ValueSource(strings = {"b", "c", "d"})
+    void amongFourNodesASilentPeerIsWaitedForOnce(String silent) {
+        growToFourNodes();
         node(silent).pause();
         assertThat(checkWithin(MOMENT.multipliedBy(2))).isCompletedWithValue(true);
 
@@ -284,9 +279,9 @@ class SecondClockTest {
     }
 
     @Test
-    void amongFiveVotersOnePeerWillDoIfNoOtherAnswers() {
-        growToFiveVoters();
-        Stream.of("c", "d", "e").forEach(far -> node(far).pause());
+    void amongFourNodesOnePeerWillDoIfNoOtherAnswers() {
+        growToFourNodes();
+        Stream.of("c", "d").forEach(far -> node(far).pause());
 
         assertThat(checkWithin(Duration.ofMillis(600))).isCompletedWithValue(true);
     }
