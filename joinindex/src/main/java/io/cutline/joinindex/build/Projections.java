@@ -226,7 +226,21 @@ public final class Projections implements AutoCloseable {
         return joined.values().stream()
                 .filter(demand -> demand.index.equals(index))
                 .flatMap(demand -> demand.wish().stream())
+                .map(wish -> new WarmHints.Join(
+                        wish.keys().stream().map(key -> withClasses(index, key)).toList(), wish.read(), wish.filtered()))
                 .toList();
+    }
+
+    /** A set of classes names no numbers, so a twin is told of those that this node knows. */
+    private WarmHints.Key withClasses(UUID index, WarmHints.Key key) {
+        KeyTranslator learner = learners.get(new Joint(workshop.cache().field(index, key.column()), key.origin()));
+        if (learner == null) {
+            return key;
+        }
+        List<Extent> extents = key.extents().isEmpty()
+                ? learner.current().stream().map(numbers -> numbers.known().extent()).toList()
+                : key.extents();
+        return new WarmHints.Key(key.column(), key.origin(), extents, learner.follower().takeUntold());
     }
 
     /** As {@link io.cutline.shard.join.Readiness#prepareFor}. */
@@ -240,6 +254,7 @@ public final class Projections implements AutoCloseable {
             SharedField field = fields.apply(key.column());
             all.add(learner(field, key.origin(), () -> new KeyIds(field, workshop.cache())));
             all.getLast().notice(key.extents());
+            key.classes().ifPresent(all.getLast().follower()::prepareFor);
         }
         joinIndex(index, all.getFirst())
                 .adopt(

@@ -1,5 +1,8 @@
 package io.cutline.joinindex.classes;
 
+import java.util.HashMap;
+import java.util.Map;
+import io.cutline.shard.join.ClassDemand;
 import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.data.Column;
 import io.cutline.joinindex.slab.ClassChoice;
@@ -62,8 +65,13 @@ public final class ClassFollower {
     /** Null until a table has been loaded. */
     private volatile TablePoller current;
 
-    /** The set that came last, if any has since the last load began. A load needs its recent sequence numbers. */
-    private ClassSet newest;
+    /** The latest that has been heard of since the last load began, if any has. A load needs recent sequence numbers. */
+    private ClassDemand.Point newest;
+
+    /** What this node's own joins have asked for since its twins were last told. */
+    private final Map<List<Column>, ClassDemand.Shape> untold = new HashMap<>();
+
+    private ClassDemand.Point untoldPoint;
 
     /** Ends with the load that is under way. Null while there is none. */
     private CompletableFuture<Void> loading;
@@ -91,13 +99,32 @@ public final class ClassFollower {
 
     /** Counts a set toward the choice of columns, and sets about being able to serve such. */
     public synchronized void notice(ClassSet set) {
-        demand.add(set);
-        newest = newest != null && newest.history() > set.history() ? newest : set;
-        if (current != null && current.table().subject().history() == set.history()) {
-            current.noteCut(set.cutSeqNos());
-        } else if (current == null && Arrays.stream(set.cutSeqNos()).sum() < MANY_WRITES) {
+        ClassDemand asked = ClassDemand.of(set);
+        prepareFor(asked);
+        untoldPoint = untoldPoint == null ? asked.newest() : untoldPoint.later(asked.newest());
+        if (untold.size() < ColumnDemand.MOST_SHAPES) {
+            asked.shapes().forEach(shape -> untold.merge(shape.columns(), shape, ClassDemand.Shape::plus));
+        }
+    }
+
+    /** The same for the sets of a node that this one may have to stand in for. */
+    public synchronized void prepareFor(ClassDemand asked) {
+        asked.shapes().forEach(demand::add);
+        ClassDemand.Point point = asked.newest();
+        newest = newest == null ? point : newest.later(point);
+        if (current != null && current.table().subject().history() == point.history()) {
+            current.noteCut(point.cutSeqNos());
+        } else if (current == null && point.writes() < MANY_WRITES) {
             loadIfDue();
         }
+    }
+
+    /** What the sets that it has noticed since the last call have asked for, if there were any. */
+    public synchronized Optional<ClassDemand> takeUntold() {
+        Optional<ClassDemand> told = Optional.ofNullable(untoldPoint).map(point -> new ClassDemand(point, List.copyOf(untold.values())));
+        untold.clear();
+        untoldPoint = null;
+        return told;
     }
 
     /**
@@ -157,7 +184,7 @@ public final class ClassFollower {
             return Optional.of(loading);
         }
         List<Column> next = demand.after(currentColumns());
-        return Optional.of(beginLoad(set, next.containsAll(needed) ? next : demand.extended(needed)));
+        return Optional.of(beginLoad(ClassDemand.of(set).newest(), next.containsAll(needed) ? next : demand.extended(needed)));
     }
 
     private List<Column> currentColumns() {
@@ -197,12 +224,12 @@ public final class ClassFollower {
         return isGood || !demand.isServedBy(columns) ? Optional.empty() : Optional.of(columns);
     }
 
-    private CompletableFuture<Void> beginLoad(ClassSet set, List<Column> columns) {
+    private CompletableFuture<Void> beginLoad(ClassDemand.Point from, List<Column> columns) {
         CompletableFuture<Void> begun = new CompletableFuture<>();
         loading = begun;
         newest = null;
-        var subject = new ClassSource.Subject(origin, set.history(), columns);
-        host.background().execute(() -> load(subject, set.baseSeqNos(), begun));
+        var subject = new ClassSource.Subject(origin, from.history(), columns);
+        host.background().execute(() -> load(subject, from.baseSeqNos(), begun));
         return begun;
     }
 

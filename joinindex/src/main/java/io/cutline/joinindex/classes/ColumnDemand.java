@@ -1,5 +1,6 @@
 package io.cutline.joinindex.classes;
 
+import io.cutline.shard.join.ClassDemand;
 import io.cutline.core.data.Column;
 import io.cutline.core.knob.Knob;
 import io.cutline.shard.numbering.ClassSet;
@@ -21,50 +22,36 @@ final class ColumnDemand {
     private static final Knob MOST_CLASSES = new Knob("column_demand.most_classes", 500_000, 64);
 
     private static final int MOST_COLUMNS = 8;
-    private static final int MOST_SHAPES = 64;
+    static final int MOST_SHAPES = 64;
     private static final double KEPT_PER_TICK = Math.pow(0.5, 1 / 300.0);
     private static final double FORGOTTEN_WEIGHT = 0.01;
 
     /** To drop a column or change the first has rows laid out anew, which takes this much of a gain. */
     private static final double GAIN_WORTH_A_LAYOUT = 2;
 
-    /** A column of which sets pass no more than one value, or than this share of them, is picked from. */
-    private static final double PICKED_SHARE = 0.1;
-
     /** How many sets have had each list of axes. */
     private final Map<List<Column>, Double> shapes = new LinkedHashMap<>();
 
     private final Map<Column, Use> uses = new HashMap<>();
 
+    /** Sums of {@link ClassDemand.Use}s, which fade. */
     private static final class Use {
         int values;
-
-        // Sums over sets, of the bits by which this column has narrowed them.
         double picked;
         double ranged;
     }
 
-    void add(ClassSet set) {
-        PassingClasses classes = set.classes();
-        List<Column> columns = classes.columns();
+    void add(ClassDemand.Shape shape) {
+        List<Column> columns = shape.columns();
         if (shapes.size() == MOST_SHAPES && !shapes.containsKey(columns)) {
             shapes.values().remove(Collections.min(shapes.values()));
         }
-        shapes.merge(columns, (double) set.demand(), Double::sum);
-        for (PassingClasses.Axis axis : classes.axes()) {
-            uses.computeIfAbsent(axis.column(), _ -> new Use()).values = axis.values();
-        }
-        for (PassingClasses.Box box : classes.boxes()) {
-            for (PassingClasses.Side side : box.sides()) {
-                Use use = uses.get(columns.get(side.axis()));
-                double share = Math.max(1.0, side.codes().length) / Math.max(1, use.values);
-                double bits = -Math.log(share) * set.demand() / classes.boxes().size();
-                if (side.codes().length <= 1 || share <= PICKED_SHARE) {
-                    use.picked += bits;
-                } else {
-                    use.ranged += bits;
-                }
-            }
+        shapes.merge(columns, (double) shape.queries(), Double::sum);
+        for (ClassDemand.Use added : shape.uses()) {
+            Use use = uses.computeIfAbsent(added.column(), _ -> new Use());
+            use.values = added.values();
+            use.picked += added.picked();
+            use.ranged += added.ranged();
         }
     }
 

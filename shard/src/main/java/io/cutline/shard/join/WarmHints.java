@@ -1,5 +1,8 @@
 package io.cutline.shard.join;
 
+import java.util.Optional;
+import io.cutline.core.wire.Added;
+import io.cutline.core.wire.Since;
 import io.cutline.core.data.Column;
 import io.cutline.shard.column.WarmSet;
 import io.cutline.shard.numbering.Extent;
@@ -11,5 +14,10 @@ public record WarmHints(UUID index, List<Join> joins, List<WarmSet.Depth> column
     /** @param keys the first drives */
     public record Join(List<Key> keys, List<Column> read, List<Column> filtered) {}
 
-    public record Key(Column column, Origin origin, List<Extent> extents) {}
+    /** @param classes what sets have asked for since the last hints */
+    public record Key(Column column, Origin origin, List<Extent> extents, @Since(9) @Added(tag = 0, skippable = true) Optional<ClassDemand> classes) {
+        public Key(Column column, Origin origin, List<Extent> extents) {
+            this(column, origin, extents, Optional.empty());
+        }
+    }
 }
