@@ -166,7 +166,7 @@ class ClassJoinTest {
     }
 
     @ParameterizedTest(name = "plain loops {0}, fan-out {1}")
-    @CsvSource({"true, 0", "true, 2"})
+    @CsvSource({"true, 0", "false, 0", "false, 2"})
     void everyShapeGivesTheReferencesRows(boolean plain, int fanOut) throws IOException {
         start(
                 TestCluster.SETTINGS

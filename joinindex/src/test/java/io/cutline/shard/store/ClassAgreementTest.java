@@ -2,6 +2,7 @@ package io.cutline.shard.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutline.shard.join.ClassDemand;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
@@ -143,6 +144,7 @@ class ClassAgreementTest {
                     }
                 }
                 comesToJoin();
+                twinComesToHaveClasses();
             }
             IOUtils.rm(root);
         }
@@ -155,6 +157,15 @@ class ClassAgreementTest {
                 origin.replicas.forEach(replica -> replica.pass(1));
                 passSecond();
             }
+        }
+
+        /** It hears of no set, but only of what the worker's have asked for. */
+        private void twinComesToHaveClasses() {
+            ClassFollower twin = new ClassFollower(ClassOrigin.ORIGIN, this);
+            twin.prepareFor(sent(ClassDemand.class, follower.takeUntold().orElseThrow()));
+            twin.maintain();
+            assertThat(twin.classes()).isPresent();
+            assertThat(twin.takeUntold()).isEmpty();
         }
 
         private void step(ClassOrigin.Replica replica, int shard) throws IOException {

@@ -2,6 +2,8 @@ package io.cutline.shard.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutline.shard.numbering.ClassSelection;
+import io.cutline.shard.CutReaders;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.FieldType;
 import io.cutline.core.data.Mapping;
@@ -41,7 +43,7 @@ import java.util.stream.IntStream;
 
 /**
  * What the suppliers' side of Harborline's joins costs, on shards of the real size, scaled to all 64. The CPU's caches are emptied before
- * each timed query, and each answer is checked by a plain loop over the generator.
+ * each timed query, and each set of numbers is checked by a plain loop over the generator.
  *
  * <p>Arguments: a folder, which is loaded if it is empty, and can be used again; shards; timed queries of each kind.
  */
@@ -164,8 +166,8 @@ final class OriginBenchmark {
     /** Runs the mix until every shard has asked for a new epoch, and answers in it. */
     private void renumber(String what) {
         shards.forEach(shard -> shard.order = null);
-        // An hour is not quite enough drift for every shard.
-        shards.forEach(shard -> shard.write(3 * WRITES_A_MINUTE));
+        // An epoch lasts for up to four hours.
+        shards.forEach(shard -> shard.write(shard.extent == null ? 0 : 170 * WRITES_A_MINUTE));
         // The store forgets the timed queries, which are not in the shares of the mix.
         for (int second = 0; second < 3100; second++) {
             background.pass(1);
@@ -202,6 +204,7 @@ final class OriginBenchmark {
             IntStream.range(0, 4000 / shards.size()).forEach(_ -> select(query(kind, random.nextDouble())));
         }
         List.of(Kind.values()).forEach(this::measure);
+        List.of(Kind.values()).forEach(this::measureClasses);
         measureFetch("test 16,500 numbers", 16_500, query(Kind.THREEWAY, 0.5).spec());
         ScanSpec names = new ScanSpec(COLUMNS, Expr.TRUE, List.of(), List.of(1, 3));
         measureFetch("fetch 128 rows", 128, names);
@@ -231,6 +234,41 @@ final class OriginBenchmark {
                 scaled(bytes) / timed / 1000,
                 Arrays.stream(millis).average().orElseThrow(),
                 Arrays.stream(millis).max().orElseThrow());
+    }
+
+    /** With the writes of two seconds since the bases. The first query at a cut does what the others share. */
+    private void measureClasses(Kind kind) {
+        long[] nanos = new long[2];
+        long bytes = 0;
+        long changed = 0;
+        for (int i = -4000; i < timed; i++) {
+            for (int second = 0; i >= 0 && second < 3; second++) {
+                shards.forEach(shard -> shard.write(WRITES_A_MINUTE / 60));
+                background.pass(1);
+            }
+            Query query = query(kind, i < 0 ? random.nextDouble() : (i + 0.5) / timed);
+            List<ShardReader> readers = new CutReaders(shards.stream().map(Suppliers::reader).toList());
+            for (int turn = 0; turn < 2; turn++) {
+                if (i >= 0) {
+                    emptyCaches();
+                }
+                long start = cpuNanos();
+                Optional<ClassSelection> selection =
+                        store.numberings().scanner(OneShard.INDEX, DOMAIN, query.spec()).selectClasses(readers, ALL_SHARDS, _ -> {});
+                int encoded = selection.map(some -> Codec.of(ClassSelection.class).encode(some).length).orElse(0);
+                if (i >= 0 && selection.isPresent()) {
+                    nanos[turn] += cpuNanos() - start;
+                    bytes += turn * encoded;
+                    changed += (long) turn * selection.get().changed().tags().length;
+                }
+            }
+            readers.forEach(ShardReader::close);
+        }
+        if (bytes > 0) {
+            System.out.printf(
+                    "  %-9s as classes, on these %d shards: %d changed keys, %d bytes, CPU-ms: %.3f first at a cut, then %.3f%n",
+                    kind, shards.size(), changed / timed, bytes / timed, nanos[0] / 1e6 / timed, nanos[1] / 1e6 / timed);
+        }
     }
 
     private void measureFetch(String what, int numbers, ScanSpec spec) {
