@@ -62,6 +62,11 @@ public final class IndexedJoins implements JoinIndices {
     }
 
     @Override
+    public boolean takesClasses() {
+        return true;
+    }
+
+    @Override
     public boolean areSavedOnesReady() {
         return projections.areSavedOnesReady();
     }
