@@ -391,7 +391,9 @@ class IndexJoinTest {
         return Reflection.newProxy(NumberScanner.class, (_, method, args) -> {
             if (looksLeft.get() > 0 && args[0] instanceof List<?> readers) {
                 List<Integer> shards = Lists.map(readers, reader -> ((ShardReader) reader).shard());
-                return method.getReturnType() == Optional.class ? Optional.empty() : new Selection(new Batch(0, List.of()), List.of(), shards);
+                return method.getReturnType() == Optional.class
+                        ? Optional.empty()
+                        : new Selection(new Batch(0, List.of()), List.of(), shards);
             }
             return method.invoke(real, args);
         });

@@ -227,7 +227,9 @@ public final class Projections implements AutoCloseable {
                 .filter(demand -> demand.index.equals(index))
                 .flatMap(demand -> demand.wish().stream())
                 .map(wish -> new WarmHints.Join(
-                        wish.keys().stream().map(key -> withClasses(index, key)).toList(), wish.read(), wish.filtered()))
+                        wish.keys().stream().map(key -> withClasses(index, key)).toList(),
+                        wish.read(),
+                        wish.filtered()))
                 .toList();
     }
 
@@ -238,9 +240,12 @@ public final class Projections implements AutoCloseable {
             return key;
         }
         List<Extent> extents = key.extents().isEmpty()
-                ? learner.current().stream().map(numbers -> numbers.known().extent()).toList()
+                ? learner.current().stream()
+                        .map(numbers -> numbers.known().extent())
+                        .toList()
                 : key.extents();
-        return new WarmHints.Key(key.column(), key.origin(), extents, learner.follower().takeUntold());
+        return new WarmHints.Key(
+                key.column(), key.origin(), extents, learner.follower().takeUntold());
     }
 
     /** As {@link io.cutline.shard.join.Readiness#prepareFor}. */

@@ -1,13 +1,11 @@
 package io.cutline.joinindex.classes;
 
-import java.util.HashMap;
-import java.util.Map;
-import io.cutline.shard.join.ClassDemand;
 import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.data.Column;
 import io.cutline.joinindex.slab.ClassChoice;
 import io.cutline.joinindex.slab.KeyClasses;
 import io.cutline.joinindex.slab.LearntNumbers;
+import io.cutline.shard.join.ClassDemand;
 import io.cutline.shard.join.ClassSource;
 import io.cutline.shard.join.KeyIds;
 import io.cutline.shard.join.NoRoomException;
@@ -15,8 +13,9 @@ import io.cutline.shard.join.Origin;
 import io.cutline.shard.numbering.ClassSet;
 import io.cutline.shard.numbering.Extent;
 import java.time.Duration;
-import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -121,7 +120,8 @@ public final class ClassFollower {
 
     /** What the sets that it has noticed since the last call have asked for, if there were any. */
     public synchronized Optional<ClassDemand> takeUntold() {
-        Optional<ClassDemand> told = Optional.ofNullable(untoldPoint).map(point -> new ClassDemand(point, List.copyOf(untold.values())));
+        Optional<ClassDemand> told =
+                Optional.ofNullable(untoldPoint).map(point -> new ClassDemand(point, List.copyOf(untold.values())));
         untold.clear();
         untoldPoint = null;
         return told;
@@ -184,7 +184,8 @@ public final class ClassFollower {
             return Optional.of(loading);
         }
         List<Column> next = demand.after(currentColumns());
-        return Optional.of(beginLoad(ClassDemand.of(set).newest(), next.containsAll(needed) ? next : demand.extended(needed)));
+        return Optional.of(
+                beginLoad(ClassDemand.of(set).newest(), next.containsAll(needed) ? next : demand.extended(needed)));
     }
 
     private List<Column> currentColumns() {

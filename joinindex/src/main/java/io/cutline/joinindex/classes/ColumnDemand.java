@@ -1,10 +1,8 @@
 package io.cutline.joinindex.classes;
 
-import io.cutline.shard.join.ClassDemand;
 import io.cutline.core.data.Column;
 import io.cutline.core.knob.Knob;
-import io.cutline.shard.numbering.ClassSet;
-import io.cutline.shard.numbering.PassingClasses;
+import io.cutline.shard.join.ClassDemand;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;

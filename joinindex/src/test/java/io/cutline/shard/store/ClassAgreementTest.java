@@ -2,7 +2,6 @@ package io.cutline.shard.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cutline.shard.join.ClassDemand;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
@@ -22,6 +21,7 @@ import io.cutline.shard.ScanSpec;
 import io.cutline.shard.Shard;
 import io.cutline.shard.ShardReader;
 import io.cutline.shard.column.CodeDictionary;
+import io.cutline.shard.join.ClassDemand;
 import io.cutline.shard.join.ClassSource;
 import io.cutline.shard.join.KeyIds;
 import io.cutline.shard.numbering.ClassChanges;

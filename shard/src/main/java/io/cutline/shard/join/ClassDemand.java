@@ -67,13 +67,18 @@ public record ClassDemand(Point newest, List<Shape> shapes) {
         double[] ranged = new double[picked.length];
         for (PassingClasses.Box box : classes.boxes()) {
             for (PassingClasses.Side side : box.sides()) {
-                double share = Math.max(1.0, side.codes().length) / classes.axes().get(side.axis()).values();
+                double share = Math.max(1.0, side.codes().length)
+                        / classes.axes().get(side.axis()).values();
                 double[] sums = side.codes().length <= 1 || share <= PICKED_SHARE ? picked : ranged;
-                sums[side.axis()] -= Math.log(share) * set.demand() / classes.boxes().size();
+                sums[side.axis()] -=
+                        Math.log(share) * set.demand() / classes.boxes().size();
             }
         }
         Use[] uses = new Use[picked.length];
-        Arrays.setAll(uses, at -> new Use(classes.axes().get(at).column(), classes.axes().get(at).values(), picked[at], ranged[at]));
+        Arrays.setAll(
+                uses,
+                at -> new Use(
+                        classes.axes().get(at).column(), classes.axes().get(at).values(), picked[at], ranged[at]));
         return new ClassDemand(
                 new Point(set.history(), set.baseSeqNos(), set.cutSeqNos()),
                 List.of(new Shape(List.of(uses), set.demand())));

@@ -2,8 +2,6 @@ package io.cutline.shard.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cutline.shard.numbering.ClassSelection;
-import io.cutline.shard.CutReaders;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.FieldType;
 import io.cutline.core.data.Mapping;
@@ -14,11 +12,13 @@ import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.Op;
 import io.cutline.core.expr.value.Values;
 import io.cutline.core.wire.Codec;
+import io.cutline.shard.CutReaders;
 import io.cutline.shard.ScanSpec;
 import io.cutline.shard.Shard;
 import io.cutline.shard.ShardReader;
 import io.cutline.shard.ShardStore;
 import io.cutline.shard.Write;
+import io.cutline.shard.numbering.ClassSelection;
 import io.cutline.shard.numbering.Extent;
 import io.cutline.shard.numbering.NumberScanner;
 import io.cutline.shard.numbering.NumberSet;
@@ -247,15 +247,19 @@ final class OriginBenchmark {
                 background.pass(1);
             }
             Query query = query(kind, i < 0 ? random.nextDouble() : (i + 0.5) / timed);
-            List<ShardReader> readers = new CutReaders(shards.stream().map(Suppliers::reader).toList());
+            List<ShardReader> readers =
+                    new CutReaders(shards.stream().map(Suppliers::reader).toList());
             for (int turn = 0; turn < 2; turn++) {
                 if (i >= 0) {
                     emptyCaches();
                 }
                 long start = cpuNanos();
-                Optional<ClassSelection> selection =
-                        store.numberings().scanner(OneShard.INDEX, DOMAIN, query.spec()).selectClasses(readers, ALL_SHARDS, _ -> {});
-                int encoded = selection.map(some -> Codec.of(ClassSelection.class).encode(some).length).orElse(0);
+                Optional<ClassSelection> selection = store.numberings()
+                        .scanner(OneShard.INDEX, DOMAIN, query.spec())
+                        .selectClasses(readers, ALL_SHARDS, _ -> {});
+                int encoded = selection
+                        .map(some -> Codec.of(ClassSelection.class).encode(some).length)
+                        .orElse(0);
                 if (i >= 0 && selection.isPresent()) {
                     nanos[turn] += cpuNanos() - start;
                     bytes += turn * encoded;
@@ -267,7 +271,12 @@ final class OriginBenchmark {
         if (bytes > 0) {
             System.out.printf(
                     "  %-9s as classes, on these %d shards: %d changed keys, %d bytes, CPU-ms: %.3f first at a cut, then %.3f%n",
-                    kind, shards.size(), changed / timed, bytes / timed, nanos[0] / 1e6 / timed, nanos[1] / 1e6 / timed);
+                    kind,
+                    shards.size(),
+                    changed / timed,
+                    bytes / timed,
+                    nanos[0] / 1e6 / timed,
+                    nanos[1] / 1e6 / timed);
         }
     }
 
