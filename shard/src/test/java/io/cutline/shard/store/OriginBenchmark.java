@@ -262,7 +262,7 @@ final class OriginBenchmark {
                         .orElse(0);
                 if (i >= 0 && selection.isPresent()) {
                     nanos[turn] += cpuNanos() - start;
-                    bytes += turn * encoded;
+                    bytes += (long) turn * encoded;
                     changed += (long) turn * selection.get().changed().tags().length;
                 }
             }
