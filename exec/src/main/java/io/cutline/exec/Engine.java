@@ -1,6 +1,7 @@
 package io.cutline.exec;
 
 import io.cutline.core.access.Limit;
+import io.cutline.core.cpu.Team;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.memory.Memory;
 import io.cutline.core.memory.MemoryPool;
@@ -15,6 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /** Runs plans. Its calls block. */
 public interface Engine {
@@ -27,6 +29,7 @@ public interface Engine {
      * @param holdsBack whether it gives no row until it has ended, or has many, because it is run again if it fails
      * @param patienceMillis for how long from its start it may wait for a join index or numbering that is being built
      * @param ignoresMalformed whether a value that does not fit its field is NULL, and no error
+     * @param team whose share of the cores it counts against
      */
     record Query(
             Plan plan,
@@ -40,7 +43,9 @@ public interface Engine {
             @Since(8) @Added(tag = 2, skippable = true) long patienceMillis,
 
             @Since(value = 9, early = true) @Added(tag = 3, skippable = true)
-            boolean ignoresMalformed) {
+            boolean ignoresMalformed,
+
+            @Since(9) @Added(tag = 4, skippable = true) Optional<Team> team) {
         private static final long MOST_PATIENCE_MILLIS = 30_000;
 
         /** The rest of its time is for joining by the keys themselves. */
@@ -58,7 +63,17 @@ public interface Engine {
                 Map<String, IndexInfo> indices,
                 Cut cut,
                 DynamicFilterMode dynamicFilterMode) {
-            this(plan, params, indices, cut, dynamicFilterMode, Optional.empty(), false, MOST_PATIENCE_MILLIS, false);
+            this(
+                    plan,
+                    params,
+                    indices,
+                    cut,
+                    dynamicFilterMode,
+                    Optional.empty(),
+                    false,
+                    MOST_PATIENCE_MILLIS,
+                    false,
+                    Optional.empty());
         }
 
         /** The second run, by another plan, of a query that has failed. */
@@ -72,12 +87,27 @@ public interface Engine {
                     memoryLimit,
                     false,
                     patienceMillis,
-                    ignoresMalformed);
+                    ignoresMalformed,
+                    team);
+        }
+
+        /** Does work as its team. */
+        public <T> T asTeam(Supplier<T> work) {
+            return team.orElse(Team.NOBODY).call(work);
         }
 
         public Query withPatience(long millis) {
             return new Query(
-                    plan, params, indices, cut, dynamicFilterMode, memoryLimit, holdsBack, millis, ignoresMalformed);
+                    plan,
+                    params,
+                    indices,
+                    cut,
+                    dynamicFilterMode,
+                    memoryLimit,
+                    holdsBack,
+                    millis,
+                    ignoresMalformed,
+                    team);
         }
     }
 

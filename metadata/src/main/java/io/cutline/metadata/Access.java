@@ -2,10 +2,8 @@ package io.cutline.metadata;
 
 import io.cutline.core.access.Limit;
 import io.cutline.core.access.Rights;
-import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.Map;
-import java.util.function.BinaryOperator;
 
 /** A user's own rights together with those of its roles, and the strictest of their limits. */
 public record Access(Rights rights, Map<Limit.Resource, Limit> limits) {
@@ -17,10 +15,7 @@ public record Access(Rights rights, Map<Limit.Resource, Limit> limits) {
             Role role = roles.getOrDefault(name, Role.EMPTY);
             rights = role.suspended() ? rights : rights.plus(role.rights());
             role.limits()
-                    .forEach((resource, value) -> limits.merge(
-                            resource,
-                            new Limit(resource, value, name),
-                            BinaryOperator.minBy(Comparator.comparingLong(Limit::value))));
+                    .forEach((resource, value) -> limits.merge(resource, new Limit(resource, value, name), Limit::or));
         }
         return new Access(rights, limits);
     }

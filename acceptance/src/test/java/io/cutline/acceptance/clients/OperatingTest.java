@@ -129,6 +129,7 @@ class OperatingTest {
                         "REVOKE SELECT ON \"pay*\" FROM clerks",
                         "ALTER ROLE clerks SET statement_timeout = '1h'",
                         "ALTER ROLE clerks SET query_memory TO '64MB'",
+                        "ALTER ROLE clerks SET cpu_share = 3",
                         "CREATE USER cy PASSWORD 'pass:word one'",
                         "ALTER USER cy WITH PASSWORD 'pass:word two'",
                         "GRANT clerks TO cy",
@@ -140,11 +141,15 @@ class OperatingTest {
                         .get("clerks")
                         .toString()
                         .replace('"', '\''))
-                .isEqualTo("{'rights':{'sales':'read'},'limits':{'statement_timeout':'3600s','query_memory':'64mb'}}");
+                .isEqualTo(
+                        "{'rights':{'sales':'read'},'limits':{'statement_timeout':'3600s','query_memory':'64mb','cpu_share':'3'}}");
         try (Connection cy = cluster.connect(new Login(admin.authority(), "cy", "pass:word two"))) {
             assertThat(rows(cy, "show statement_timeout")).containsExactly("1h");
             assertThat(rows(cy, "select rolname, rolconfig from pg_roles order by 1"))
-                    .containsExactly("clerks {statement_timeout=3600s,query_memory=64mb}", "cutline null", "cy null");
+                    .containsExactly(
+                            "clerks {statement_timeout=3600s,query_memory=64mb,cpu_share=3}",
+                            "cutline null",
+                            "cy null");
             psql("REVOKE clerks FROM cy");
             assertFails(cy, "select * from sales", "42P01", "sales");
         }

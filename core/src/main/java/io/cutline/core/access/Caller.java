@@ -2,6 +2,7 @@ package io.cutline.core.access;
 
 import com.google.common.collect.ImmutableMap;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.cpu.Team;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -57,6 +58,15 @@ public record Caller(
 
     public Optional<Limit> limit(Limit.Resource resource) {
         return Optional.ofNullable(limits.get().get(resource));
+    }
+
+    /** Whose share of the cores this caller uses. Without security all are one user, so there the application's name decides. */
+    public Team team(String application) {
+        return limit(Limit.Resource.CPU_SHARE)
+                .map(share -> Team.Kind.ROLE.named(share.role(), (int) share.value()))
+                .orElseGet(() -> rights.equals(UNRESTRICTED.rights)
+                        ? Team.Kind.APPLICATION.named(application, 1)
+                        : Team.Kind.USER.named(name, 1));
     }
 
     public boolean may(Right right, String index) {

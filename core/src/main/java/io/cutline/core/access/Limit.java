@@ -1,15 +1,19 @@
 package io.cutline.core.access;
 
 import io.cutline.core.ErrorCode;
+import io.cutline.core.cpu.Team;
 import io.cutline.core.settings.Kind;
+import io.cutline.core.wire.Since;
 import io.cutline.core.wire.Tag;
+import io.cutline.core.wire.WireLevel;
 import java.util.Arrays;
 import java.util.Locale;
+import java.util.stream.Stream;
 
 /**
  * A ceiling that a role puts on each of its members.
  *
- * @param value in milliseconds, bytes or queries
+ * @param value in milliseconds, bytes, queries or shares
  */
 public record Limit(Resource resource, long value, String role) {
     /** What can be limited. */
@@ -22,9 +26,18 @@ public record Limit(Resource resource, long value, String role) {
         QUERY_MEMORY,
         /** How many queries one user may have open on one node. */
         @Tag(2)
-        CONCURRENT_QUERIES;
+        CONCURRENT_QUERIES,
+        /** No ceiling: it makes the members a {@link Team} with this share. */
+        @Tag(3)
+        @Since(9)
+        CPU_SHARE;
 
         private static final long LEAST_BYTES = 4 << 20;
+
+        /** Those that a role can have at the wire level in force. */
+        public static Stream<Resource> inForce() {
+            return Arrays.stream(values()).filter(resource -> resource != CPU_SHARE || WireLevel.allows(9));
+        }
 
         public String label() {
             return name().toLowerCase(Locale.ROOT);
@@ -35,7 +48,7 @@ public record Limit(Resource resource, long value, String role) {
                     .filter(resource -> resource.label().equals(label))
                     .findFirst()
                     .orElseThrow(() -> ErrorCode.BAD_REQUEST.error(
-                            "a role can limit statement_timeout, query_memory and concurrent_queries, and not [",
+                            "a role can limit statement_timeout, query_memory and concurrent_queries, or have a cpu_share, and not [",
                             label,
                             "]"));
         }
@@ -47,12 +60,13 @@ public record Limit(Resource resource, long value, String role) {
                 value = switch (this) {
                     case STATEMENT_TIMEOUT -> Kind.TIME.parse(text.matches("\\d+") ? text + "ms" : text, 0);
                     case QUERY_MEMORY -> Kind.BYTES.parse(text, 0);
-                    case CONCURRENT_QUERIES -> Kind.count(0).parse(text, 0);
+                    case CONCURRENT_QUERIES, CPU_SHARE -> Kind.count(0).parse(text, 0);
                 };
             } catch (IllegalArgumentException _) {
                 value = -1;
             }
-            boolean fits = this == QUERY_MEMORY ? value >= LEAST_BYTES : value > 0 && value <= Integer.MAX_VALUE;
+            long most = this == CPU_SHARE ? Team.MOST_SHARE : Integer.MAX_VALUE;
+            boolean fits = this == QUERY_MEMORY ? value >= LEAST_BYTES : value > 0 && value <= most;
             if (!fits && !text.equals("0")) {
                 throw ErrorCode.BAD_REQUEST.error(
                         label(), " must be ", expected(), ", or 0 for no limit, but is [", text, "]");
@@ -65,6 +79,7 @@ public record Limit(Resource resource, long value, String role) {
                 case STATEMENT_TIMEOUT -> "a time of up to 24 days, such as 500ms, 30s or 5min";
                 case QUERY_MEMORY -> "a size of at least 4mb, such as 256mb or 2gb";
                 case CONCURRENT_QUERIES -> "a whole number";
+                case CPU_SHARE -> "a whole number of up to " + Team.MOST_SHARE;
             };
         }
 
@@ -73,9 +88,14 @@ public record Limit(Resource resource, long value, String role) {
             return switch (this) {
                 case STATEMENT_TIMEOUT -> value % 1000 == 0 ? value / 1000 + "s" : value + "ms";
                 case QUERY_MEMORY -> value % (1 << 20) == 0 ? (value >> 20) + "mb" : value + "b";
-                case CONCURRENT_QUERIES -> Long.toString(value);
+                case CONCURRENT_QUERIES, CPU_SHARE -> Long.toString(value);
             };
         }
+    }
+
+    /** Which of two holds for a member of both roles: the stricter limit, but the larger share. Among equals it is this one. */
+    public Limit or(Limit other) {
+        return (resource == Resource.CPU_SHARE ? other.value > value : other.value < value) ? other : this;
     }
 
     /** As errors name it. */

@@ -234,8 +234,13 @@ public final class CpuScheduler {
         return queue.waiting();
     }
 
-    public synchronized QueueDelay delay() {
-        return queue.delay(System.nanoTime());
+    /** How long the threads of the caller's own team are waiting. */
+    public QueueDelay delay() {
+        return delay(Team.current());
+    }
+
+    public synchronized QueueDelay delay(Team team) {
+        return queue.delay(team, System.nanoTime());
     }
 
     /** Says whether the runner was given a core at once. Others who get one are woken. */

@@ -1,22 +1,27 @@
 package io.cutline.core.cpu;
 
+import static io.cutline.core.cpu.TeamQueue.FIRST_HEAVY;
+import static io.cutline.core.cpu.TeamQueue.LEVELS;
+import static io.cutline.core.cpu.TeamQueue.LIGHT;
+
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
- * Decides which threads have the cores: a multilevel feedback queue, in which a task sinks as it uses CPU, and the threads of one
- * level take turns. It has no clock and no lock, and only {@link CpuScheduler} gives it real threads.
+ * Decides which threads have the cores. It has no clock and no lock, and only {@link CpuScheduler} gives it real threads.
  *
  * <ul>
- *   <li>Light work, the top level, may use every core at once. It does not wait for heavy work to reach a checkpoint, so for
- *       the rest of a slice there may be more threads than cores.
- *   <li>Heavy work gets the cores that are idle, and always a quarter as many threads as there are cores. Each of its levels gets
- *       twice the time of the one below.
+ *   <li>The next core goes to the {@link Team} that has had the least CPU for its share. What a team leaves unused is saved up, to a
+ *       bound, and light work may borrow half as much again. So a team within its share goes first, even in a burst.
+ *   <li>Within a team, light work goes first, and heavy work keeps a quarter as many threads as there are cores: see {@link TeamQueue}.
+ *   <li>A thread does not wait for those that rank well below it to reach a checkpoint, so for the rest of a slice there may be more
+ *       threads than cores.
  *   <li>Background work gets the cores that are still idle, and ten slices a second however full the node is.
  * </ul>
  *
@@ -28,9 +33,7 @@ public final class RunQueue<T> {
     /** A task is light until it has had this much CPU. */
     public static final long LIGHT_NANOS = Duration.ofMillis(40).toNanos();
 
-    private static final int LIGHT = 0;
-    private static final int FIRST_HEAVY = 1;
-    private static final int BACKGROUND = 4;
+    private static final int BACKGROUND = LEVELS;
 
     /** The CPU time at which a task leaves each level, but the last heavy one. */
     private static final long[] LEVEL_NANOS = {LIGHT_NANOS, 400_000_000, 4_000_000_000L};
@@ -43,13 +46,25 @@ public final class RunQueue<T> {
     /** A light thread may block for a moment on a lock or a file, and should not stop a node of one core. */
     private static final int LEAST_LIGHT_THREADS = 2;
 
+    /** For how long the team with the largest share may borrow the whole node for light work. It can save up twice as much. */
+    private static final long LOAN_NANOS = Duration.ofMillis(100).toNanos();
+
+    /** A team's heavy work goes from worker to worker, and it saves up on each meanwhile. */
+    private static final long CROWD_LASTS_NANOS = Duration.ofSeconds(10).toNanos();
+
+    /** Beyond this many teams, those that have nothing to run are forgotten. */
+    private static final int TEAMS_KEPT = 256;
+
     /** One thread's claim to a core, from {@link #add} until {@link #release}. */
     public static final class Claim<T> {
-        private final T thread;
-        private final Task task;
-        private final int level;
+        final Task task;
+        final int level;
         /** When it began to wait, and then when it got its core. */
-        private long sinceNanos;
+        long sinceNanos;
+
+        private final T thread;
+        /** Null for background work, which counts against no team. */
+        private TeamQueue<T> queue;
 
         private Claim(T thread, Task task, long nowNanos) {
             this.thread = thread;
@@ -61,18 +76,34 @@ public final class RunQueue<T> {
         public T thread() {
             return thread;
         }
+
+        /** A thread that goes long without a checkpoint stops counting as light before it is charged. */
+        private boolean runsLight(long nowNanos) {
+            return level == LIGHT && nowNanos - sinceNanos < LIGHT_NANOS;
+        }
     }
 
     private final int cores;
-    private final List<Deque<Claim<T>>> waiting = new ArrayList<>();
+    private final Map<Team, TeamQueue<T>> teams = new HashMap<>();
+    /** Those that have threads. */
+    private final List<TeamQueue<T>> active = new ArrayList<>();
+
+    /** Those that were given no share, and have lately run heavy work. */
+    private final List<TeamQueue<T>> crowd = new ArrayList<>();
+
+    private final Deque<Claim<T>> background = new ArrayDeque<>();
     private final List<Claim<T>> running = new ArrayList<>();
 
-    /** For each heavy level, the time that it has had, divided by its share. The least goes next. */
-    private final long[] weightedNanos = new long[BACKGROUND];
+    /** The most {@link TeamQueue#virtualNanos} with which a team has been given a core, and the time of idle cores since. */
+    private long virtualNanos;
 
+    private int largestShare = 1;
+    private int waiting;
+    private int releasedShape = Task.NO_SHAPE;
     private long backgroundRanNanos;
     private long usedNanos;
     private long releasedNanos;
+    private long changedNanos;
     /** When work last came to a core that had run dry. */
     private long ranDryNanos;
 
@@ -80,9 +111,7 @@ public final class RunQueue<T> {
         this.cores = cores;
         ranDryNanos = nowNanos - BURST_NANOS;
         backgroundRanNanos = nowNanos;
-        for (int level = LIGHT; level <= BACKGROUND; level++) {
-            waiting.add(new ArrayDeque<>());
-        }
+        changedNanos = nowNanos;
     }
 
     /** The most threads that ever run at once. */
@@ -103,91 +132,191 @@ public final class RunQueue<T> {
     }
 
     public Claim<T> add(T thread, Task task, long nowNanos) {
+        passIdleTime(nowNanos);
         Claim<T> claim = new Claim<>(thread, task, nowNanos);
         if (usedNanos > 0 && running.size() < cores && nowNanos != releasedNanos) {
             ranDryNanos = nowNanos;
         }
-        waiting.get(claim.level).add(claim);
+        waiting++;
+        if (claim.level == BACKGROUND) {
+            background.add(claim);
+            return claim;
+        }
+        claim.queue = queueOf(task.team());
+        if (claim.queue.isIdle()) {
+            claim.queue.virtualNanos = Math.max(claim.queue.virtualNanos, virtualNanos - 2 * loanNanos());
+            active.add(claim.queue);
+        }
+        claim.queue.add(claim);
         return claim;
+    }
+
+    /** Idle cores count as a team that is ahead of all. Otherwise one that has had a quiet node to itself would have no savings. */
+    private void passIdleTime(long nowNanos) {
+        virtualNanos += idleCores() * Math.clamp(nowNanos - changedNanos, 0, 2 * LOAN_NANOS);
+        changedNanos = nowNanos;
+    }
+
+    private TeamQueue<T> queueOf(Team team) {
+        TeamQueue<T> queue = teams.get(team);
+        if (queue == null) {
+            if (teams.size() >= TEAMS_KEPT) {
+                teams.values().removeIf(TeamQueue::isIdle);
+                crowd.removeIf(TeamQueue::isIdle);
+            }
+            queue = new TeamQueue<>(team);
+            teams.put(team, queue);
+            largestShare = teams.keySet().stream().mapToInt(Team::share).max().orElseThrow();
+            // With half the savings, so that its heavy work passes nobody's light work.
+            queue.virtualNanos = virtualNanos - loanNanos();
+        }
+        return queue;
+    }
+
+    /** In virtual time. It is several slices, or teams that are level would seem far apart. */
+    private long loanNanos() {
+        return Math.max(4 * SLICE_NANOS, LOAN_NANOS * cores / largestShare);
     }
 
     /** Takes back a core, and charges the task for it. */
     public void release(Claim<T> claim, long nowNanos) {
+        passIdleTime(nowNanos);
         boolean held = running.remove(claim);
         assert held : "the claim had no core";
         long nanos = Math.max(0, nowNanos - claim.sinceNanos);
         claim.task.charge(nanos);
         usedNanos += nanos;
         releasedNanos = nowNanos;
-        if (claim.level != LIGHT && claim.level != BACKGROUND) {
-            weightedNanos[claim.level] += nanos << (claim.level - FIRST_HEAVY);
+        releasedShape = claim.task.shape();
+        if (claim.level != BACKGROUND) {
+            claim.queue.release(claim, nanos, weightOf(claim, nowNanos));
+            if (claim.queue.isIdle()) {
+                active.remove(claim.queue);
+            }
         }
+    }
+
+    /**
+     * A team's share, with two exceptions. Nobody's work serves every team, so it weighs as much as any. And beside several teams that were given no
+     * share and run heavy work, light work weighs up to three times as much as all of them, so that a crowd of analysts does not starve it.
+     */
+    private int weightOf(Claim<T> claim, long nowNanos) {
+        TeamQueue<T> queue = claim.queue;
+        int share = queue.team.equals(Team.NOBODY) ? largestShare : queue.team.share();
+        if (claim.level != LIGHT) {
+            queue.inCrowdUntilNanos = nowNanos + CROWD_LASTS_NANOS;
+            if (queue.team.share() == 1 && !queue.inCrowd) {
+                queue.inCrowd = true;
+                crowd.add(queue);
+            }
+            return share;
+        }
+        for (int i = crowd.size() - 1; i >= 0; i--) {
+            if (nowNanos - crowd.get(i).inCrowdUntilNanos > 0) {
+                crowd.remove(i).inCrowd = false;
+            }
+        }
+        int others = crowd.size() - (queue.inCrowd ? 1 : 0);
+        return Math.max(share, 3 * others - 2);
     }
 
     /** Gives a core to the next thread, if one may run. Call it until it is empty, after each other change. */
     public Optional<Claim<T>> next(long nowNanos) {
-        int level = running.size() < mostRunning(cores) ? nextLevel(nowNanos) : -1;
-        if (level < 0) {
+        Claim<T> claim = waiting > 0 && running.size() < mostRunning(cores) ? take(nowNanos) : null;
+        if (claim == null) {
             return Optional.empty();
         }
-        if (level == BACKGROUND) {
+        if (claim.level == BACKGROUND) {
             backgroundRanNanos = nowNanos;
-        } else if (level != LIGHT) {
-            // A level that had nothing to run saves no time up.
-            long least = weightedNanos[level];
-            Arrays.setAll(weightedNanos, other -> Math.max(weightedNanos[other], least));
+        } else {
+            virtualNanos = Math.max(virtualNanos, claim.queue.virtualNanos);
         }
-        Claim<T> claim = waiting.get(level).remove();
+        waiting--;
         claim.sinceNanos = nowNanos;
         running.add(claim);
         return Optional.of(claim);
     }
 
-    private int nextLevel(long nowNanos) {
-        int light = lightRunning(nowNanos);
-        if (!waiting.get(LIGHT).isEmpty() && light < Math.max(cores, LEAST_LIGHT_THREADS)) {
-            return LIGHT;
-        }
+    /** Null if none may run. */
+    private Claim<T> take(long nowNanos) {
+        TeamQueue<T> first = firstTeam();
         boolean idle = running.size() < cores;
-        if (!idle && running.size() - light >= Math.max(1, cores / HEAVY_SHARE)) {
-            return -1;
+        if (first != null
+                && first.lightWaiting > 0
+                && (idle || rivals(first, true, nowNanos) < Math.max(cores, LEAST_LIGHT_THREADS))) {
+            return first.takeLight(releasedShape);
         }
-        boolean background = !waiting.get(BACKGROUND).isEmpty();
-        if (background && nowNanos - backgroundRanNanos >= BACKGROUND_PAUSE_NANOS) {
-            return BACKGROUND;
+        boolean hasKeptThread = idle || heavyThreads(first, nowNanos) < Math.max(1, cores / HEAVY_SHARE);
+        if (hasKeptThread && !background.isEmpty() && nowNanos - backgroundRanNanos >= BACKGROUND_PAUSE_NANOS) {
+            return background.remove();
         }
-        int heavy = -1;
-        for (int level = FIRST_HEAVY; level < BACKGROUND; level++) {
-            if (!waiting.get(level).isEmpty() && (heavy < 0 || weightedNanos[level] < weightedNanos[heavy])) {
-                heavy = level;
-            }
+        if (first != null && first.heavyWaiting > 0) {
+            int rivals = idle ? 0 : rivals(first, false, nowNanos);
+            return rivals < cores || (hasKeptThread && first.running - first.heavyRunning > 0)
+                    ? first.takeHeavy()
+                    : null;
         }
-        return heavy < 0 && background && idle ? BACKGROUND : heavy;
+        return idle ? background.poll() : null;
     }
 
-    /** A thread that goes long without a checkpoint stops counting as light before it is charged. */
-    private int lightRunning(long nowNanos) {
+    /** Of those that have a thread waiting. Null if there is none. */
+    private TeamQueue<T> firstTeam() {
+        TeamQueue<T> first = null;
+        long leastNanos = Long.MAX_VALUE;
+        for (int i = 0; i < active.size(); i++) {
+            TeamQueue<T> queue = active.get(i);
+            queue.virtualNanos = Math.max(queue.virtualNanos, virtualNanos - 2 * loanNanos());
+            long rank = rank(queue, queue.lightWaiting > 0);
+            if (queue.lightWaiting + queue.heavyWaiting > 0 && rank < leastNanos) {
+                first = queue;
+                leastNanos = rank;
+            }
+        }
+        return first;
+    }
+
+    /** The least goes first. */
+    private long rank(TeamQueue<T> queue, boolean light) {
+        return queue.virtualNanos + (light ? 0 : loanNanos());
+    }
+
+    /** How many of the running threads such a thread of this team must wait for. */
+    private int rivals(TeamQueue<T> queue, boolean light, long nowNanos) {
+        long wellBelow = rank(queue, light) + loanNanos() / 2;
         int count = 0;
-        for (Claim<T> claim : running) {
-            if (claim.level == LIGHT && nowNanos - claim.sinceNanos < LEVEL_NANOS[LIGHT]) {
+        for (int i = 0; i < running.size(); i++) {
+            Claim<T> other = running.get(i);
+            if (other.level == BACKGROUND ? !light : rank(other.queue, other.runsLight(nowNanos)) <= wellBelow) {
                 count++;
             }
         }
         return count;
     }
 
-    /** The wait of heavy work counts only once the cores have all been busy for longer than a burst. */
-    public QueueDelay delay(long nowNanos) {
-        long heavyNanos = 0;
-        for (int level = FIRST_HEAVY; level < BACKGROUND; level++) {
-            heavyNanos = Math.max(heavyNanos, longestWait(level, nowNanos));
+    /** The running threads that are background work, or this team's heavy work. */
+    private int heavyThreads(TeamQueue<T> queue, long nowNanos) {
+        int count = 0;
+        for (int i = 0; i < running.size(); i++) {
+            Claim<T> claim = running.get(i);
+            if (claim.level == BACKGROUND || (claim.queue == queue && !claim.runsLight(nowNanos))) {
+                count++;
+            }
         }
-        return new QueueDelay(longestWait(LIGHT, nowNanos), nowNanos - ranDryNanos < BURST_NANOS ? 0 : heavyNanos);
+        return count;
     }
 
-    private long longestWait(int level, long nowNanos) {
-        Claim<T> oldest = waiting.get(level).peek();
-        return oldest == null ? 0 : Math.max(0, nowNanos - oldest.sinceNanos);
+    /** How long this team's threads are waiting. That of heavy work counts only once the cores have all been busy for longer than a burst. */
+    public QueueDelay delay(Team team, long nowNanos) {
+        TeamQueue<T> queue = teams.get(team);
+        if (queue == null) {
+            return QueueDelay.NONE;
+        }
+        long heavyNanos = 0;
+        for (int level = FIRST_HEAVY; level < LEVELS; level++) {
+            heavyNanos = Math.max(heavyNanos, queue.longestWait(level, nowNanos));
+        }
+        return new QueueDelay(
+                queue.longestWait(LIGHT, nowNanos), nowNanos - ranDryNanos < BURST_NANOS ? 0 : heavyNanos);
     }
 
     /** What all tasks together have been charged. */
@@ -200,6 +329,6 @@ public final class RunQueue<T> {
     }
 
     public int waiting() {
-        return waiting.stream().mapToInt(Deque::size).sum();
+        return waiting;
     }
 }

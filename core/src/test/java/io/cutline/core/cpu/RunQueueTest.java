@@ -43,7 +43,7 @@ class RunQueueTest {
         assertThat(queue.idleCores()).isZero();
 
         nowNanos += 1000;
-        assertThat(queue.delay(nowNanos)).isEqualTo(new QueueDelay(1000, 1000));
+        assertThat(queue.delay(Team.NOBODY, nowNanos)).isEqualTo(new QueueDelay(1000, 1000));
         queue.release(granted.getFirst(), nowNanos);
         assertThat(grant()).map(RunQueue.Claim::thread).containsExactly(light.getLast());
     }
@@ -57,9 +57,9 @@ class RunQueueTest {
         add(Priority.HEAVY, 0, CORES + 1);
         grant();
         nowNanos += 10_000_000;
-        assertThat(queue.delay(nowNanos)).isEqualTo(QueueDelay.NONE);
+        assertThat(queue.delay(Team.NOBODY, nowNanos)).isEqualTo(QueueDelay.NONE);
         nowNanos += 40_000_000;
-        assertThat(queue.delay(nowNanos).heavyNanos()).isEqualTo(50_000_000);
+        assertThat(queue.delay(Team.NOBODY, nowNanos).heavyNanos()).isEqualTo(50_000_000);
     }
 
     @Test
@@ -97,5 +97,51 @@ class RunQueueTest {
         assertThat(slices.get("young")).isBetween(140, 160);
         assertThat(slices.get("old")).isBetween(30, 50);
         assertThat(slices.get("background")).isBetween(9, 10);
+    }
+
+    private Task add(Team team, Priority priority, int shape) {
+        Task task = new Task(priority, team, shape);
+        queue.add(task, task, nowNanos);
+        return task;
+    }
+
+    @Test
+    void heavyWorkOfATeamWithinItsShareWaitsForNoSliceOfAnother() {
+        Team busy = Team.Kind.USER.named("busy", 1);
+        for (int i = 0; i < 3 * CORES; i++) {
+            add(busy, Priority.HEAVY, Task.NO_SHAPE);
+        }
+        for (int slice = 0; slice < 100; slice++) {
+            List<RunQueue.Claim<Task>> granted = grant();
+            nowNanos += RunQueue.SLICE_NANOS;
+            for (RunQueue.Claim<Task> claim : granted) {
+                queue.release(claim, nowNanos);
+                queue.add(claim.thread(), claim.thread(), nowNanos);
+            }
+        }
+        assertThat(grant()).hasSize(CORES);
+
+        Team other = Team.Kind.USER.named("other", 1);
+        Task report = add(other, Priority.HEAVY, Task.NO_SHAPE);
+        assertThat(grant()).map(RunQueue.Claim::thread).containsExactly(report);
+        assertThat(queue.delay(other, nowNanos)).isEqualTo(QueueDelay.NONE);
+        assertThat(queue.delay(busy, nowNanos).heavyNanos()).isPositive();
+    }
+
+    @Test
+    void aCorePrefersTheShapeThatItLastRanButPassesNoTaskOften() {
+        for (int i = 0; i < CORES; i++) {
+            add(Team.NOBODY, Priority.NORMAL, 1);
+        }
+        RunQueue.Claim<Task> last = grant().getFirst();
+        add(Team.NOBODY, Priority.NORMAL, 2);
+        List<Integer> shapes = new ArrayList<>();
+        for (int i = 0; i < 5; i++) {
+            add(Team.NOBODY, Priority.NORMAL, 1);
+            queue.release(last, nowNanos);
+            last = grant().getFirst();
+            shapes.add(last.thread().shape());
+        }
+        assertThat(shapes).containsExactly(1, 1, 1, 1, 2);
     }
 }

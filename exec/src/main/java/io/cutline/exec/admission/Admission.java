@@ -9,28 +9,30 @@ import io.cutline.core.ErrorCode;
 import io.cutline.core.access.Caller;
 import io.cutline.core.access.Limit;
 import io.cutline.core.cpu.QueueDelay;
+import io.cutline.core.cpu.Team;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.exec.admission.Ticket.State;
-import io.cutline.metadata.NodeInfo;
 import io.cutline.metadata.Timings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
  * A node's door. It lets in as many queries as keep the cluster's cores busy, so that a backlog waits here, where it costs
  * nothing, and it refuses those that cannot begin in time. Thread-safe.
  *
- * <p>There is one {@link Lane} for short queries and one for long ones. Workers run light work first, so they have two queue
- * delays: that of light work steers both lanes' windows, and that of heavy work only the second. A query's lane follows from how long others of its shape have lately run, and a short one that
- * turns out long changes lanes. So a flood of long queries closes only their own window.
+ * <p>Each {@link Team} has a {@link TeamDoor}, with one {@link Lane} for short queries and one for long ones. A query's lane follows from how long
+ * others of its shape have lately run, and a short one that turns out long changes lanes. So a flood of long queries closes only their
+ * own team's window for those.
  *
  * <p>Two more lanes, whose windows do not move, are for work that has begun and needs much memory: see {@link Permit}. While
- * anything waits in those, the long queries' window narrows.
+ * anything waits in those, the teams that use them have their long queries' windows narrowed.
  */
 public final class Admission {
     private static final long LONG_NANOS = Duration.ofMillis(250).toNanos();
@@ -41,18 +43,12 @@ public final class Admission {
     private static final long IDLE_NANOS = Duration.ofMillis(50).toNanos();
     private static final Duration TICK = Duration.ofMillis(10);
 
-    /** A slice or two, so that no core runs dry, and no query shares its cores with many others. */
-    private static final double LIGHT_DELAY_NANOS = Duration.ofMillis(7).toNanos();
+    /** Further teams share one door, or a flood under many names would never be held back. */
+    static final int MOST_TEAMS = 16;
 
-    /** Less, since a heavy task waits this long for each of its many slices, and a few such tasks keep the cores busy. */
-    private static final double HEAVY_DELAY_NANOS = Duration.ofMillis(2).toNanos();
+    /** A team that has asked nothing for this long gives up its door to another. */
+    private static final long DOOR_KEPT_NANOS = Duration.ofSeconds(2).toNanos();
 
-    /** More, since this is the worst of all sets of replicas, and includes the network's chance delays. */
-    private static final double BOTTLENECK_NANOS = Duration.ofMillis(40).toNanos();
-
-    private static final Duration LONG_CAUTION = Duration.ofSeconds(2);
-    private static final int LEAST_WINDOW = 8;
-    private static final int LEAST_LONG_WINDOW = 4;
     /** Two, so that one long query does not hold up all the others. When both are as large as they may be, one spills. */
     private static final int BIG_WINDOW = 2;
 
@@ -78,14 +74,14 @@ public final class Admission {
     final AtomicInteger permits = new AtomicInteger();
 
     private final String self;
-    private final int cores;
     private final Scheduler clock;
-    private final Supplier<QueueDelay> ownDelay;
+    private final Function<Team, QueueDelay> ownDelay;
     private final ColdStart coldStart;
-    private final UsualLoad usualLoad = new UsualLoad();
-    private final QueueDelays delays = new QueueDelays();
-    private final Lane shortLane;
-    private final Lane longLane;
+    /** In the order in which they were made. */
+    private final List<TeamDoor> doors = new ArrayList<>();
+    /** The same, for any thread to read. */
+    private final Map<Team, TeamDoor> doorsByTeam = new ConcurrentHashMap<>();
+
     private final Cache<Integer, Cost> costs =
             CacheBuilder.newBuilder().maximumSize(SHAPES_KEPT).build();
     /** The open tickets of each user whose role limits them. */
@@ -94,44 +90,65 @@ public final class Admission {
     private long adjustedNanos;
     private boolean ticking;
     private long refused;
-    private double share = 1;
+    private TeamDoor.Sizing sizing;
 
-    public Admission(String self, int cores, Scheduler clock, Supplier<QueueDelay> ownDelay, ColdStart coldStart) {
+    /** @param ownDelay how long a team's tasks wait on this node */
+    public Admission(
+            String self, int cores, Scheduler clock, Function<Team, QueueDelay> ownDelay, ColdStart coldStart) {
         this.coldStart = coldStart;
         this.self = self;
-        this.cores = cores;
         this.clock = clock;
         this.ownDelay = ownDelay;
-        int least = Math.max(LEAST_WINDOW, cores);
-        shortLane = new Lane(new Window(8 * least, Duration.ZERO));
-        longLane = new Lane(new Window(2 * least, LONG_CAUTION));
+        sizing = new TeamDoor.Sizing(cores, 1, false);
         adjustedNanos = now();
+        open(Team.NOBODY);
     }
 
     /** Takes note of how many nodes admit queries, this one included. */
     public synchronized void shareAmong(long coordinators) {
-        share = Math.min(1, FEW_COORDINATORS / (double) coordinators);
-        shortLane.window.restAt(shareOf(8 * Math.max(LEAST_WINDOW, cores)));
-        longLane.window.restAt(shareOf(2 * Math.max(LEAST_WINDOW, cores)));
+        resize(Math.min(1, FEW_COORDINATORS / (double) coordinators), sizing.sparing());
     }
 
-    /** Among small nodes word of a queue comes late, and all doors would let their backlogs in at once. */
+    /** Takes note of whether the nodes are small. */
     public synchronized void pace(Timings timings) {
-        shortLane.window.setCaution(timings.areSparing() ? LONG_CAUTION : Duration.ZERO);
+        resize(sizing.part(), timings.areSparing());
     }
 
-    /** Takes note of the nodes as the metadata lists them now. */
-    public synchronized void see(Map<String, NodeInfo> nodes) {
-        usualLoad.see(nodes, now());
+    private void resize(double part, boolean sparing) {
+        sizing = new TeamDoor.Sizing(sizing.cores(), part, sparing);
+        doors.forEach(door -> door.resize(sizing));
     }
 
-    private int shareOf(int queries) {
-        return (int) Math.ceil(share * queries);
+    /** Takes note of the queue delay that came with a worker's reply to this team. */
+    public void heard(Team team, String node, QueueDelay delay) {
+        TeamDoor door = doorsByTeam.get(team);
+        if (door != null) {
+            door.delays.note(node, delay, now());
+        }
     }
 
-    /** Takes note of the queue delay that came with a worker's reply. */
-    public void heard(String node, QueueDelay delay) {
-        delays.note(node, delay, now());
+    /** A team that was given a share always has a door of its own, since only an admin can make such. */
+    private TeamDoor doorOf(Team team) {
+        TeamDoor door = doorsByTeam.get(team);
+        if (door != null) {
+            return door;
+        }
+        for (TeamDoor other : List.copyOf(doors)) {
+            if (!other.isBusy() && now() - other.askedNanos > DOOR_KEPT_NANOS && !other.team.equals(Team.NOBODY)) {
+                doors.remove(other);
+                doorsByTeam.remove(other.team);
+            }
+        }
+        return doors.size() < MOST_TEAMS || team.share() > 1 || team.equals(Team.CROWD)
+                ? open(team)
+                : doorOf(Team.CROWD);
+    }
+
+    private TeamDoor open(Team team) {
+        TeamDoor door = new TeamDoor(team, sizing);
+        doors.add(door);
+        doorsByTeam.put(team, door);
+        return door;
     }
 
     /**
@@ -139,25 +156,24 @@ public final class Admission {
      * @param maxWait zero for no limit
      * @throws CutlineException at once, if the query clearly cannot begin in that time
      */
-    public Ticket enter(int shape, Duration maxWait) {
+    public Ticket enter(Team team, int shape, Duration maxWait) {
         admitWaiting();
         synchronized (this) {
+            TeamDoor door = doorOf(team);
+            door.askedNanos = now();
             Optional<Cost> known = Optional.ofNullable(costs.getIfPresent(shape));
             boolean isLong = known.map(cost -> cost.ranNanos() > LONG_NANOS || cost.cpuNanos() > LONG_CPU_NANOS)
-                    .orElse(!longLane.hasRoom() && longLane.running.size() >= MANY_LONG_QUERIES);
-            Lane lane = isLong ? longLane : shortLane;
-            Ticket ticket = new Ticket(this, shape, known.orElse(UNKNOWN).cpuNanos(), now());
-            usualLoad.noteArrival(shape, now());
+                    .orElse(!door.longLane.hasRoom() && door.longLane.running.size() >= MANY_LONG_QUERIES);
+            Lane lane = isLong ? door.longLane : door.shortLane;
+            Ticket ticket =
+                    new Ticket(this, door.team, shape, known.orElse(UNKNOWN).cpuNanos(), now());
             if (lane.waiting() == 0 && lane.hasRoom()) {
                 run(ticket, lane);
                 ticket.letRun();
                 return ticket;
             }
             Lane.Queue queue = lane.queueFor(ticket);
-            if (maxWait.isZero()
-                    || !queue.wouldOutlast(maxWait.toNanos(), now())
-                    || waitsOutAFault(ticket, maxWait)
-                    || beginsCold(ticket, maxWait)) {
+            if (maxWait.isZero() || !queue.wouldOutlast(maxWait.toNanos(), now()) || beginsCold(ticket, maxWait)) {
                 coldStart.noteQueue(waiting(), now());
                 queue.add(ticket);
                 ticket.state = new State.Waiting(
@@ -176,10 +192,10 @@ public final class Admission {
     }
 
     /** As above, but it also refuses a caller who has as many tickets open here as a role allows, whatever their state. */
-    public Ticket enter(int shape, Duration maxWait, Caller caller) {
+    public Ticket enter(Team team, int shape, Duration maxWait, Caller caller) {
         Optional<Limit> limit = caller.limit(Limit.Resource.CONCURRENT_QUERIES);
         if (limit.isEmpty()) {
-            return enter(shape, maxWait);
+            return enter(team, shape, maxWait);
         }
         if (!count(caller.name(), limit.get().value())) {
             throw ErrorCode.OVER_ROLE_LIMIT.error(
@@ -192,7 +208,7 @@ public final class Admission {
                     " allows");
         }
         try {
-            Ticket ticket = enter(shape, maxWait);
+            Ticket ticket = enter(team, shape, maxWait);
             ticket.countedFor = caller.name();
             return ticket;
         } catch (RuntimeException e) {
@@ -225,31 +241,20 @@ public final class Admission {
                 " ms)");
     }
 
-    private static boolean mayBeExcused(Duration maxWait) {
-        return maxWait.compareTo(LEAST_EXCUSED_WAIT) >= 0;
-    }
-
-    private boolean waitsOutAFault(Ticket ticket, Duration maxWait) {
-        // Its shape may have been new when it came.
-        boolean isLong = costs.asMap().getOrDefault(ticket.shape, UNKNOWN).cpuNanos() > LONG_CPU_NANOS;
-        return mayBeExcused(maxWait) && usualLoad.excuses(ticket.shape, isLong, now());
-    }
-
     private boolean beginsCold(Ticket ticket, Duration maxWait) {
-        return mayBeExcused(maxWait)
+        return maxWait.compareTo(LEAST_EXCUSED_WAIT) >= 0
                 && coldStart.excuses(ticket.sinceNanos, running(), now())
-                && coldStart.bears(ticket, List.of(shortLane, longLane), cores, now());
+                && coldStart.bears(
+                        ticket,
+                        doors.stream().flatMap(door -> door.lanes.stream()).toList(),
+                        sizing.cores(),
+                        now());
     }
 
     /** The query begins now or is refused, and either is final. Gives what tells it so, to be run without the lock. */
     private synchronized Runnable expire(Ticket ticket, Lane lane, Duration maxWait) {
         if (!(ticket.state instanceof State.Waiting waiting)) {
             return () -> {};
-        }
-        if (waitsOutAFault(ticket, maxWait)) {
-            ticket.state = new State.Waiting(
-                    waiting.queue(), clock.schedule(UsualLoad.GRACE, () -> markOverdue(ticket, lane)));
-            return () -> ticket.admitted.complete(null);
         }
         boolean excused = beginsCold(ticket, maxWait);
         leave(ticket, new State.Closed());
@@ -262,19 +267,10 @@ public final class Admission {
         return () -> ticket.admitted.completeExceptionally(refusal("did not begin", maxWait));
     }
 
-    private void markOverdue(Ticket ticket, Lane lane) {
-        synchronized (this) {
-            ticket.overdue = true;
-            if (ticket.state instanceof State.Waiting) {
-                usualLoad.noteOverrun(lane.overrun());
-            }
-        }
-        admitWaiting();
-    }
-
     synchronized void resume(Ticket ticket) {
         if (ticket.state instanceof State.Idle) {
-            run(ticket, ticket.ranNanos > LONG_NANOS ? longLane : shortLane);
+            TeamDoor door = doorOf(ticket.team());
+            run(ticket, ticket.ranNanos > LONG_NANOS ? door.longLane : door.shortLane);
         }
     }
 
@@ -295,8 +291,8 @@ public final class Admission {
     }
 
     /** For a {@link Permit}. It waits without a limit, since its query has begun. Empty if it would have to, and may not. */
-    synchronized Optional<Ticket> takePlace(Lane lane, boolean mayWait) {
-        Ticket ticket = new Ticket(this, 0, 0, now());
+    synchronized Optional<Ticket> takePlace(Lane lane, Team team, boolean mayWait) {
+        Ticket ticket = new Ticket(this, team, 0, 0, now());
         if (lane.waiting() == 0 && lane.hasRoom()) {
             run(ticket, lane);
             ticket.letRun();
@@ -345,84 +341,68 @@ public final class Admission {
             if (now() - adjustedNanos >= TICK.toNanos()) {
                 adjust(now());
             }
-            for (Lane lane : List.of(shortLane, longLane, bigLane, taskLane)) {
-                for (Optional<Ticket> next = lane.poll(); next.isPresent(); next = lane.poll()) {
-                    ((State.Waiting) next.get().state).deadline().cancel();
-                    run(next.get(), lane);
-                    admitted.add(next.get());
+            for (TeamDoor door : doors) {
+                if (door.waiting() > 0) {
+                    door.lanes.forEach(lane -> admit(lane, lane::poll, admitted));
                 }
+            }
+            if (waitingForMemory() > 0) {
+                List.of(bigLane, taskLane).forEach(lane -> admit(lane, lane::pollByTeam, admitted));
             }
         }
         admitted.forEach(Ticket::letRun);
     }
 
+    private void admit(Lane lane, Supplier<Optional<Ticket>> poll, List<Ticket> admitted) {
+        for (Optional<Ticket> next = poll.get(); next.isPresent(); next = poll.get()) {
+            ((State.Waiting) next.get().state).deadline().cancel();
+            run(next.get(), lane);
+            admitted.add(next.get());
+        }
+    }
+
     private void adjust(long nowNanos) {
-        for (Lane lane : List.of(shortLane, longLane)) {
+        int busyShares = 0;
+        for (TeamDoor door : doors) {
+            sortRunning(door, nowNanos);
+            busyShares += door.isBusy() ? door.team.share() : 0;
+        }
+        for (TeamDoor door : doors) {
+            QueueDelay own = ownDelay.apply(door.team);
+            door.delays.note(self, own, nowNanos);
+            door.adjust(
+                    own,
+                    door.isBusy() ? (double) door.team.share() / busyShares : 1,
+                    waitingForMemory() > 0 && (bigLane.has(door.team) || taskLane.has(door.team)),
+                    nowNanos,
+                    nowNanos - adjustedNanos);
+            if (door.isInOutage(nowNanos)) {
+                coldStart.begin(running(), nowNanos);
+            }
+        }
+        adjustedNanos = nowNanos;
+    }
+
+    /** Takes out the queries whose clients have stopped reading, and moves those that have turned out long. */
+    private void sortRunning(TeamDoor door, long nowNanos) {
+        for (Lane lane : door.lanes) {
             for (Ticket ticket : List.copyOf(lane.running)) {
                 if (ticket.pausedFor(nowNanos) > IDLE_NANOS) {
                     leave(ticket, new State.Idle());
-                } else if (lane == shortLane && ticket.ranNanos + nowNanos - ticket.sinceNanos > LONG_NANOS) {
+                } else if (lane == door.shortLane && ticket.ranNanos + nowNanos - ticket.sinceNanos > LONG_NANOS) {
                     leave(ticket, new State.Idle());
-                    run(ticket, longLane);
-                    longLane.window.adopt();
+                    run(ticket, door.longLane);
+                    door.longLane.window.adopt();
                     // Those that follow should not have to wait for its end. It is taken to be half way.
                     costs.asMap()
                             .merge(ticket.shape, new Cost(2 * ticket.ranNanos, ticket.expectedNanos), Cost::towards);
                 }
             }
         }
-        QueueDelay own = ownDelay.get();
-        delays.note(self, own, nowNanos);
-        QueueDelay cluster = delays.cluster(nowNanos);
-        // A few nodes may hold up every query, and the least windows of all coordinators are far more than they need.
-        boolean bottleneck = cluster.bottleneckNanos() > BOTTLENECK_NANOS;
-        shortLane.adjust(
-                lightLoad(cluster),
-                bottleneck ? 1 : shareOf(Math.max(LEAST_WINDOW, cores)),
-                nowNanos,
-                nowNanos - adjustedNanos);
-        // A long query may well consist of light tasks. And much of its work may be here, even if this node is the
-        // worst.
-        double load = waitingForMemory() > 0 ? Double.POSITIVE_INFINITY : Math.max(longLoad(cluster), longLoad(own));
-        // While short queries wait, long ones may come down to one at a time.
-        longLane.adjust(
-                load,
-                bottleneck || shortLane.waiting() > 0 ? 1 : leastLongWindow(),
-                nowNanos,
-                nowNanos - adjustedNanos);
-        if (isOutage(nowNanos)) {
-            coldStart.begin(running(), nowNanos);
-        }
-        adjustedNanos = nowNanos;
-    }
-
-    /**
-     * Among many nodes even a quick query is long by its CPU, and a short queue on some of them brings the window down to this. So
-     * a node that has the cores keeps room for the few that arrive together by chance.
-     */
-    private int leastLongWindow() {
-        return Math.max(shareOf(Math.max(LEAST_LONG_WINDOW, cores / 2)), Math.min(LEAST_LONG_WINDOW, cores / 2));
-    }
-
-    /** Whether many queries have been running for seconds although no worker has a queue: they are stuck, and will go on all at once. */
-    private boolean isOutage(long nowNanos) {
-        return longLane.window.isCalm()
-                && longLane.running.stream()
-                        .skip(LEAST_WINDOW)
-                        .limit(1)
-                        .anyMatch(ticket -> nowNanos - ticket.sinceNanos > LONG_CAUTION.toNanos());
     }
 
     private int running() {
-        return shortLane.running.size() + longLane.running.size();
-    }
-
-    private static double lightLoad(QueueDelay delay) {
-        return Math.max(delay.lightNanos() / LIGHT_DELAY_NANOS, delay.bottleneckNanos() / BOTTLENECK_NANOS);
-    }
-
-    private static double longLoad(QueueDelay delay) {
-        return Math.max(lightLoad(delay), delay.heavyNanos() / HEAVY_DELAY_NANOS);
+        return doors.stream().mapToInt(TeamDoor::running).sum();
     }
 
     /** While queries wait, the windows must move even if none comes or ends. */
@@ -446,7 +426,7 @@ public final class Admission {
     }
 
     public synchronized int waiting() {
-        return shortLane.waiting() + longLane.waiting();
+        return doors.stream().mapToInt(TeamDoor::waiting).sum();
     }
 
     synchronized boolean hasWaiting(Lane lane) {
@@ -466,11 +446,17 @@ public final class Admission {
         return refused;
     }
 
+    /** The narrowest of any team. */
     public synchronized int shortWindow() {
-        return shortLane.window.size();
+        return narrowest(door -> door.shortLane);
     }
 
+    /** Likewise. */
     public synchronized int longWindow() {
-        return longLane.window.size();
+        return narrowest(door -> door.longLane);
+    }
+
+    private int narrowest(Function<TeamDoor, Lane> lane) {
+        return doors.stream().map(lane).mapToInt(one -> one.window.size()).min().orElseThrow();
     }
 }

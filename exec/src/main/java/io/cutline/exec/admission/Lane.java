@@ -1,5 +1,7 @@
 package io.cutline.exec.admission;
 
+import io.cutline.core.cpu.Team;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -16,9 +18,6 @@ final class Lane {
     private static final double MOST_CREDIT_NANOS = 1e8;
     private static final double LONG_WAIT_NANOS = 2e9;
     private static final int VERY_LONG = 256;
-
-    /** So many overdue queries may run beyond the window. More would only fill the memory. */
-    private static final int ROOM_FOR_OVERDUE = 32;
 
     final Window window;
     final SequencedSet<Ticket> running = new LinkedHashSet<>();
@@ -55,10 +54,6 @@ final class Lane {
             return tickets.isEmpty() ? 0 : nowNanos - tickets.getFirst().sinceNanos;
         }
 
-        boolean isOverdue() {
-            return !tickets.isEmpty() && tickets.getFirst().overdue;
-        }
-
         void noteExpiry(long nowNanos) {
             expiredNanos = OptionalLong.of(nowNanos);
         }
@@ -92,11 +87,6 @@ final class Lane {
         return running.size() < window.size();
     }
 
-    /** How many run beyond the window. */
-    int overrun() {
-        return running.size() - window.size();
-    }
-
     int waiting() {
         return ordinary.tickets.size() + light.tickets.size();
     }
@@ -109,10 +99,26 @@ final class Lane {
         return 2 * ticket.expectedNanos * ordinary.tickets.size() < ordinary.costNanos ? light : ordinary;
     }
 
+    /** Whether a ticket of this team runs or waits here. */
+    boolean has(Team team) {
+        return Stream.concat(running.stream(), waitingTickets())
+                .anyMatch(ticket -> ticket.team().equals(team));
+    }
+
+    /** As {@link #poll}, for a lane that all teams share. A team that has no place in it goes before one that has. */
+    Optional<Ticket> pollByTeam() {
+        Optional<Ticket> next = ordinary.tickets.isEmpty() || !hasRoom()
+                ? Optional.empty()
+                : ordinary.tickets.stream()
+                        .min(Comparator.comparing(ticket ->
+                                running.stream().anyMatch(other -> other.team().equals(ticket.team()))));
+        next.ifPresent(ordinary::remove);
+        return next;
+    }
+
     /** Takes the next ticket out of its queue, if there is room for it. */
     Optional<Ticket> poll() {
-        boolean overruns = (ordinary.isOverdue() || light.isOverdue()) && overrun() < ROOM_FOR_OVERDUE;
-        if (waiting() == 0 || !(hasRoom() || overruns)) {
+        if (waiting() == 0 || !hasRoom()) {
             return Optional.empty();
         }
         boolean lightIsOldest = ordinary.tickets.isEmpty()

@@ -1,5 +1,6 @@
 package io.cutline.exec.admission;
 
+import io.cutline.core.cpu.Team;
 import io.cutline.core.memory.Memory;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -21,6 +22,7 @@ public final class Permit {
     }
 
     private final Admission admission;
+    private final Team team = Team.current();
     private final Lane lane;
     private final Memory node;
     private final long nodeBytes;
@@ -52,7 +54,7 @@ public final class Permit {
         assert !entered;
         entered = true;
         admission.permits.incrementAndGet();
-        place = big ? admission.takePlace(lane, true) : Optional.empty();
+        place = big ? admission.takePlace(lane, team, true) : Optional.empty();
         return place.map(Ticket::admitted).orElseGet(() -> CompletableFuture.completedFuture(null));
     }
 
@@ -90,7 +92,7 @@ public final class Permit {
 
     private boolean tryMove() {
         assert entered && place.isEmpty();
-        place = admission.takePlace(lane, false);
+        place = admission.takePlace(lane, team, false);
         big = place.isPresent();
         return big;
     }

@@ -1,5 +1,6 @@
 package io.cutline.exec.admission;
 
+import io.cutline.core.cpu.Team;
 import io.cutline.core.rpc.Scheduler;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
@@ -25,7 +26,7 @@ public final class Ticket implements AutoCloseable {
     final long expectedNanos;
 
     final CompletableFuture<Void> admitted = new CompletableFuture<>();
-    private final CompletableFuture<Void> turn = new CompletableFuture<>();
+    private final Team team;
     private final Admission admission;
 
     State state = new State.Idle();
@@ -39,9 +40,6 @@ public final class Ticket implements AutoCloseable {
     /** How many its queue had admitted when it came. */
     long admittedBefore;
 
-    /** Whether it has begun, and waited too long for its turn. */
-    boolean overdue;
-
     /** The user against whose limit it counts, or null. */
     volatile String countedFor;
 
@@ -49,7 +47,8 @@ public final class Ticket implements AutoCloseable {
     volatile LongSupplier usedSoFarNanos = () -> 0;
     private volatile long pausedNanos = READING;
 
-    Ticket(Admission admission, int shape, long expectedNanos, long nowNanos) {
+    Ticket(Admission admission, Team team, int shape, long expectedNanos, long nowNanos) {
+        this.team = team;
         this.admission = admission;
         this.shape = shape;
         this.expectedNanos = expectedNanos;
@@ -62,13 +61,12 @@ public final class Ticket implements AutoCloseable {
         return admitted;
     }
 
-    /** Completes when a query that has begun may use the workers. Only beside a fault is that later. It never fails. */
-    public CompletableFuture<Void> turn() {
-        return turn;
+    /** Whose share its work counts against. */
+    public Team team() {
+        return team;
     }
 
     void letRun() {
-        turn.complete(null);
         admitted.complete(null);
     }
 

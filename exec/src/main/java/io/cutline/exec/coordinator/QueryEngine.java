@@ -101,7 +101,6 @@ public final class QueryEngine implements Engine, AutoCloseable {
                     .filter(node -> node.up() && node.traits().coordinates())
                     .count());
             admission.pace(Timings.of(state));
-            admission.see(state.nodes());
         });
         var exchanges = new ExchangeManager(
                 host.health(), host.scheduler(), host.catalog(), settings.branching(), admission::heard);
@@ -137,7 +136,9 @@ public final class QueryEngine implements Engine, AutoCloseable {
         host.transport()
                 .serve(
                         JoinTask.RUN,
-                        (_, task) -> task.start(coordinator.within(task.query().memoryLimit())));
+                        (_, task) -> task.query()
+                                .asTeam(() -> task.start(
+                                        coordinator.within(task.query().memoryLimit()))));
         Gauge.builder("cutline.query.spill", spillFolder::bytes)
                 .baseUnit("bytes")
                 .register(meters);
@@ -166,12 +167,12 @@ public final class QueryEngine implements Engine, AutoCloseable {
 
     @Override
     public Execution start(Query query) {
-        return new QueryRun(
+        return query.asTeam(() -> new QueryRun(
                 coordinator.within(query.memoryLimit()),
                 query,
                 coordinator.queryPermits().get(),
                 Subqueries::plan,
-                Scans.Reader.PLAIN);
+                Scans.Reader.PLAIN));
     }
 
     @Override

@@ -34,7 +34,7 @@ final class Attempt {
         first = splits.getFirst().isIdle();
         splits.forEach(split -> split.add(this));
         workNanos = task.workNanos();
-        peer.requestOpened(workNanos);
+        peer.requestOpened(task.team(), workNanos);
     }
 
     boolean isOpen() {
@@ -81,7 +81,7 @@ final class Attempt {
         open = false;
         timer.cancel();
         splits.forEach(split -> split.attempts.remove(this));
-        peer.requestClosed(workNanos);
+        peer.requestClosed(task.team(), workNanos);
     }
 
     /** From now on its reply is ignored. The node is told to stop, if it has not. */

@@ -354,7 +354,7 @@ public final class Exchange<P> implements AutoCloseable {
     private void beaten(Attempt loser, Attempt winner) {
         loser.abandon();
         if (loser.sentNanos - winner.sentNanos < 0) {
-            loser.peer.delayed(age(loser));
+            loser.peer.delayed(loser.task.team(), age(loser));
             loser.task.beaten();
         }
     }

@@ -5,6 +5,7 @@ import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import io.cutline.core.access.Limit;
 import io.cutline.core.cpu.QueueDelay;
+import io.cutline.core.cpu.Team;
 import io.cutline.core.memory.Memory;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
@@ -24,12 +25,16 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
 
 /** Starts the exchanges of one node, as a coordinator or a relay, and holds what they learn and share. Thread-safe. */
 public final class ExchangeManager {
     private static final int SHAPES_KEPT = 4096;
+
+    /** Is told how long a worker says that a team's tasks are waiting. */
+    public interface DelayListener {
+        void heard(Team team, String node, QueueDelay delay);
+    }
 
     final Transport transport;
     final Scheduler scheduler;
@@ -42,19 +47,18 @@ public final class ExchangeManager {
 
     final ShadowTraffic shadowTraffic;
     final Splits splits;
-    final BiConsumer<String, QueueDelay> queueDelays;
+    final DelayListener queueDelays;
     private final UUID firstScanId = UUID.randomUUID();
     private final AtomicLong scans = new AtomicLong();
     private final LoadingCache<Integer, LatencyTracker> paces =
             CacheBuilder.newBuilder().maximumSize(SHAPES_KEPT).build(CacheLoader.from(LatencyTracker::new));
 
-    /** @param queueDelays is told what each worker says of its queues */
     public ExchangeManager(
             PeerHealth health,
             Scheduler scheduler,
             MetadataView catalog,
             Branching branching,
-            BiConsumer<String, QueueDelay> queueDelays) {
+            DelayListener queueDelays) {
         this.queueDelays = queueDelays;
         this.health = health;
 

@@ -1,5 +1,6 @@
 package io.cutline.exec.exchange;
 
+import io.cutline.core.cpu.Team;
 import io.cutline.net.health.Peer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -52,6 +53,7 @@ final class ReplicaSelector {
     private record Choice(Split split, List<Candidate> candidates) {}
 
     private final ExchangeManager exchanges;
+    private final Team team;
     private final boolean sparing;
     private final double nanosPerShard;
     private final double newNodeNanos;
@@ -61,7 +63,8 @@ final class ReplicaSelector {
     private final List<String> onTrial = new ArrayList<>();
 
     /** @param nanosPerShard how much longer a node takes for each shard that it is given */
-    ReplicaSelector(ExchangeManager exchanges, double nanosPerShard) {
+    ReplicaSelector(ExchangeManager exchanges, Team team, double nanosPerShard) {
+        this.team = team;
         this.exchanges = exchanges;
         sparing = exchanges.health.timings().areSparing();
         newNodeNanos = Math.max(
@@ -99,7 +102,7 @@ final class ReplicaSelector {
         Peer peer = exchanges.health.peer(node);
         Candidate candidate = new Candidate(node, node.equals(exchanges.transport.self()));
         boolean suspect = peer.isSuspect();
-        candidate.busyNanos = peer.waitNanos(nowNanos) + (suspect ? SUSPECT_NANOS : 0);
+        candidate.busyNanos = peer.waitNanos(team, nowNanos) + (suspect ? SUSPECT_NANOS : 0);
         if (sparing) {
             // A small node that only stalled is needed again at once, since one twin cannot do the work of three.
             candidate.busyNanos += !candidate.self && peer.sitsOut(nowNanos) ? ON_TRIAL_NANOS : 0;

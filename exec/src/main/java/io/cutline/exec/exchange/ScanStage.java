@@ -68,7 +68,7 @@ final class ScanStage implements Stage<Packed> {
     /** Such a scan is meant to wait, so it is never overdue, and its times say nothing of its workers. */
     private final boolean background;
 
-    private final Optional<Team> team;
+    private final Team team;
 
     /** As of when the splits last got their nodes. */
     private IndexInfo index;
@@ -90,7 +90,7 @@ final class ScanStage implements Stage<Packed> {
         this.fragmentHolders = fragmentHolders;
         this.above = above;
         background = above.map(ScanRequest::priority).orElseGet(CpuScheduler::inheritedPriority) == Priority.BACKGROUND;
-        team = above.map(ScanRequest::team).orElseGet(() -> Optional.of(CpuScheduler.inheritedTeam()));
+        team = above.map(request -> request.team().orElse(Team.NOBODY)).orElseGet(Team::current);
         index = job.index();
         latency = exchanges.latency(job.shape());
         above.ifPresent(request -> timeout = Duration.ofMillis(request.timeoutMillis()));
@@ -159,7 +159,8 @@ final class ScanStage implements Stage<Packed> {
 
     @Override
     public boolean assign(List<Split> splits, BiConsumer<String, List<Split>> send) {
-        ReplicaSelector selector = new ReplicaSelector(exchanges, job.byJoinIndex() ? 0 : latency.nanosPerShard());
+        ReplicaSelector selector =
+                new ReplicaSelector(exchanges, team, job.byJoinIndex() ? 0 : latency.nanosPerShard());
         boolean all = selector.addAll(splits);
         selector.forEachRequest(send);
         if (!shadowed) {
@@ -189,7 +190,7 @@ final class ScanStage implements Stage<Packed> {
                 job.memoryLimit(),
                 job.fetchedAt(cursors),
                 Optional.of(job.patienceMillis().getAsLong()),
-                team);
+                Optional.of(team));
         // A worker keeps a large fragment to the end, so that more splits can follow it there without a second copy.
         if (job.isLarge()) {
             fragmentHolders.add(holder);
@@ -302,7 +303,7 @@ final class ScanStage implements Stage<Packed> {
             Peer peer = exchanges.health.peer(to.node());
             QueueDelay delay = work.queue();
             if (!page.refusals().isEmpty()) {
-                peer.delayed(tookNanos + REFUSAL_NANOS);
+                peer.delayed(team, tookNanos + REFUSAL_NANOS);
                 exchanges.shadowTraffic.missed(to.node());
                 if (job.byJoinIndex() && page.refusals().getLast().reason() == ScanReply.Reason.COLD) {
                     exchanges.shadowTraffic.passOver(to.node());
@@ -311,7 +312,7 @@ final class ScanStage implements Stage<Packed> {
                 delay = noteWait(peer, work, tookNanos);
                 tracker().record(work, asked.size(), tookNanos);
             }
-            exchanges.queueDelays.accept(to.node(), delay);
+            exchanges.queueDelays.heard(team, to.node(), delay);
             if (above.isPresent()) {
                 delaysBelow.note(to.node(), delay, exchanges.scheduler.nanoTime());
             }
@@ -327,7 +328,7 @@ final class ScanStage implements Stage<Packed> {
             long usualNanos = (long) (request.cursors().size() * tracker().nanosPerShard());
             long usefulNanos = small ? Math.min(work.cpuNanos(), usualNanos) : work.cpuNanos();
             long lostNanos = Math.max(0, tookNanos - usefulNanos);
-            peer.delayed(lostNanos);
+            peer.delayed(team, lostNanos);
             if (to.relay()) {
                 if (small) {
                     peer.queued(Math.max(0, tookNanos - work.busyNanos()));
@@ -348,6 +349,11 @@ final class ScanStage implements Stage<Packed> {
                     Math.max(work.queue().lightNanos(), queuedNanos / QUEUES_ON_THE_WAY),
                     work.queue().heavyNanos(),
                     Math.max(0, leastNanos - exchanges.usualWait.nanos()));
+        }
+
+        @Override
+        public Team team() {
+            return team;
         }
 
         @Override

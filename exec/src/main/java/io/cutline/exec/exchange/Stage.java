@@ -1,6 +1,7 @@
 package io.cutline.exec.exchange;
 
 import io.cutline.core.CutlineException;
+import io.cutline.core.cpu.Team;
 import io.cutline.core.memory.Memory;
 import io.cutline.exec.task.ScanReply;
 import io.cutline.exec.task.Traffic;
@@ -52,6 +53,11 @@ interface Stage<P> {
         /** Learns from a page, and adds what it cost. */
         default Traffic measure(Traffic before, long tookNanos) {
             return before;
+        }
+
+        /** Whose share it counts against. */
+        default Team team() {
+            return Team.NOBODY;
         }
 
         default long bytesSent() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutline.core.cpu.QueueDelay;
+import io.cutline.core.cpu.Team;
 import io.cutline.core.memory.Memory;
 import io.cutline.simulation.Simulation;
 import java.time.Duration;
@@ -20,10 +21,12 @@ class AdmissionTest {
     private final Simulation sim = new Simulation(1);
     private QueueDelay delay = QueueDelay.NONE;
     private final Admission admission =
-            new Admission("node", 1, sim.start("node"), () -> delay, ColdStart.ofFreshNode());
+            new Admission("node", 1, sim.start("node"), _ -> delay, ColdStart.ofFreshNode());
 
     private List<Ticket> enter(int count, Duration maxWait) {
-        return Stream.generate(() -> admission.enter(1, maxWait)).limit(count).toList();
+        return Stream.generate(() -> admission.enter(Team.NOBODY, 1, maxWait))
+                .limit(count)
+                .toList();
     }
 
     private static long begun(List<Ticket> tickets) {
@@ -44,7 +47,7 @@ class AdmissionTest {
 
     @Test
     void aClosedTicketLetsGoOfItsQuery() {
-        Ticket ticket = admission.enter(1, Duration.ZERO);
+        Ticket ticket = admission.enter(Team.NOBODY, 1, Duration.ZERO);
         LongSupplier query = () -> 7;
         ticket.meterBy(query);
         ticket.close();
@@ -54,11 +57,11 @@ class AdmissionTest {
     @Test
     void amongManyCoordinatorsOnlyANodeOfFewCoresComesDownToFewerThanFourLongQueries() {
         for (int cores : List.of(1, 8)) {
-            var door = new Admission("n", cores, sim.start("n" + cores), () -> FULL, ColdStart.ofFreshNode());
+            var door = new Admission("n", cores, sim.start("n" + cores), _ -> FULL, ColdStart.ofFreshNode());
             door.shareAmong(48);
             for (int second = 0; second < 5; second++) {
                 sim.run(Duration.ofSeconds(1));
-                door.enter(1, Duration.ZERO).close();
+                door.enter(Team.NOBODY, 1, Duration.ZERO).close();
             }
             assertThat(door.longWindow()).isEqualTo(cores == 1 ? 2 : 4);
         }
@@ -147,7 +150,7 @@ class AdmissionTest {
         assertThat(tickets.getLast().admitted().exceptionNow())
                 .hasMessageContaining("did not begin within cutline.max_queue_wait (200 ms)");
         assertThat(admission.waiting()).isEqualTo(later.size());
-        assertThatThrownBy(() -> admission.enter(1, Duration.ofMillis(200)))
+        assertThatThrownBy(() -> admission.enter(Team.NOBODY, 1, Duration.ofMillis(200)))
                 .as("at once, now that others have waited in vain")
                 .hasMessageContaining("could not begin within cutline.max_queue_wait (200 ms)");
     }
@@ -165,5 +168,17 @@ class AdmissionTest {
         }
         assertThat(big.getFirst().holdsUpOthers()).isTrue();
         assertThat(Permit.forQuery(admission, memory, 1 << 20).holdsUpOthers()).isFalse();
+    }
+
+    @Test
+    void aPlaceForBigQueriesGoesFirstToATeamThatHasNone() {
+        Memory memory = Memory.ofNode(1 << 20);
+        List<Permit> big = Stream.of("a", "a", "a", "b")
+                .map(user -> Team.Kind.USER.named(user, 1).call(() -> Permit.forQuery(admission, memory, 1 << 20)))
+                .toList();
+        big.forEach(Permit::markBig);
+        var granted = big.stream().map(Permit::queue).toList();
+        big.getFirst().leave();
+        assertThat(granted).extracting(CompletableFuture::isDone).containsExactly(true, true, false, true);
     }
 }

@@ -6,6 +6,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cutline.core.cpu.Team;
 import io.cutline.exec.admission.SimulatedLoad.Kind;
 import io.cutline.exec.admission.SimulatedLoad.Outcome;
 import io.cutline.simulation.Seeds;
@@ -200,7 +201,7 @@ class NoCollapseTest {
         long second = ofSeconds(1).toNanos();
         ColdStart cold = ColdStart.ofFreshNode();
         Lane lane = new Lane(new Window(4, Duration.ZERO));
-        Supplier<Ticket> heavy = () -> new Ticket(null, 9, second, 0);
+        Supplier<Ticket> heavy = () -> new Ticket(null, Team.NOBODY, 9, second, 0);
         cold.noteEnd(heavy.get(), 0);
         cold.noteQueue(0, 20 * second);
         cold.noteEnd(heavy.get(), 21 * second);

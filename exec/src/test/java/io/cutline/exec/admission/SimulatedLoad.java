@@ -1,10 +1,13 @@
 package io.cutline.exec.admission;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.cutline.core.CutlineException;
 import io.cutline.core.cpu.Priority;
 import io.cutline.core.cpu.QueueDelay;
 import io.cutline.core.cpu.RunQueue;
 import io.cutline.core.cpu.Task;
+import io.cutline.core.cpu.Team;
 import io.cutline.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -31,7 +34,11 @@ final class SimulatedLoad {
     private static final Duration HEDGE_AFTER = Duration.ofMillis(250);
 
     /** @param cpuMillis in all, on average. A query with none waits for a shard that is lost */
-    record Kind(int shape, double share, double cpuMillis) {}
+    record Kind(int shape, double share, double cpuMillis, Team team) {
+        Kind(int shape, double share, double cpuMillis) {
+            this(shape, share, cpuMillis, Team.NOBODY);
+        }
+    }
 
     /** @param begunNanos how long it waited at the door */
     record Outcome(Kind kind, long sentNanos, long begunNanos, long tookNanos, boolean answered) {}
@@ -98,20 +105,17 @@ final class SimulatedLoad {
             sim.after(HOP, then);
         };
         try {
-            Ticket ticket = node.admission.enter(kind.shape, maxWait);
+            Ticket ticket = node.admission.enter(kind.team, kind.shape, maxWait);
             ticket.admitted().whenComplete((_, refusal) -> {
                 long begunNanos = refusal == null ? sim.nowNanos() - sentNanos : -1;
-                (refusal == null
-                                ? ticket.turn().thenCompose(_ -> node.run(kind, ticket))
-                                : CompletableFuture.completedFuture(null))
-                        .thenRun(() -> {
-                            ticket.used((long) (coldness.applyAsDouble(sentNanos / 1e9)
-                                    * kind.cpuMillis
-                                    * 1e6
-                                    * sim.random().nextDouble(0.5, 1.5)));
-                            ticket.close();
-                            end.accept(begunNanos);
-                        });
+                (refusal == null ? node.run(kind, ticket) : CompletableFuture.completedFuture(null)).thenRun(() -> {
+                    ticket.used((long) (coldness.applyAsDouble(sentNanos / 1e9)
+                            * kind.cpuMillis
+                            * 1e6
+                            * sim.random().nextDouble(0.5, 1.5)));
+                    ticket.close();
+                    end.accept(begunNanos);
+                });
             });
         } catch (CutlineException _) {
             end.accept(-1L);
@@ -145,9 +149,13 @@ final class SimulatedLoad {
     }
 
     private static final class Request {
-        final Task task = new Task(Priority.NORMAL);
+        final Task task;
         final CompletableFuture<QueueDelay> reply = new CompletableFuture<>();
         long leftNanos;
+
+        Request(Team team) {
+            task = new Task(Priority.NORMAL, team);
+        }
     }
 
     final class Node {
@@ -158,15 +166,16 @@ final class SimulatedLoad {
 
         private final RunQueue<Request> queue = new RunQueue<>(CORES, 0);
         private int running;
-        private int open;
+        /** A team goes by its own requests, as {@code Peer} has it. */
+        private final Multiset<Team> open = HashMultiset.create();
 
         Node(String name, ColdStart coldStart) {
             this.name = name;
             admission = new Admission(name, CORES, sim.start(name), this::delay, coldStart);
         }
 
-        private QueueDelay delay() {
-            return deaf ? QueueDelay.NONE : queue.delay(sim.nowNanos());
+        private QueueDelay delay(Team team) {
+            return deaf ? QueueDelay.NONE : queue.delay(team, sim.nowNanos());
         }
 
         private CompletableFuture<Void> run(Kind kind, Ticket ticket) {
@@ -181,41 +190,42 @@ final class SimulatedLoad {
             if (local) {
                 ticket.meterBy(() -> own.stream().mapToLong(Task::usedNanos).sum());
             }
-            return outage.thenCompose(_ -> stage(nanosEach, own)).thenCompose(_ -> stage(nanosEach, own));
+            return outage.thenCompose(_ -> stage(ticket.team(), nanosEach, own))
+                    .thenCompose(_ -> stage(ticket.team(), nanosEach, own));
         }
 
-        private CompletableFuture<Void> stage(long nanosEach, List<Task> tasks) {
-            CompletableFuture<Void> first = scan(nanosEach, tasks);
-            return CompletableFuture.allOf(first, scan(nanosEach, tasks));
+        private CompletableFuture<Void> stage(Team team, long nanosEach, List<Task> tasks) {
+            CompletableFuture<Void> first = scan(team, nanosEach, tasks);
+            return CompletableFuture.allOf(first, scan(team, nanosEach, tasks));
         }
 
         /** Asks the less busy of two replicas, and another if that one is unwell and late. */
-        private CompletableFuture<Void> scan(long nanos, List<Task> tasks) {
+        private CompletableFuture<Void> scan(Team team, long nanos, List<Task> tasks) {
             Node worker = (local ? Stream.of(this) : Stream.of(anyNode(), anyNode()))
-                    .min(Comparator.comparingInt(node -> node.open))
+                    .min(Comparator.comparingInt(node -> node.open.count(team)))
                     .orElseThrow();
             CompletableFuture<Void> page = new CompletableFuture<>();
-            worker.open++;
+            worker.open.add(team);
             sim.after(
                     HOP,
-                    () -> worker.start(nanos, tasks)
+                    () -> worker.start(team, nanos, tasks)
                             .thenAccept(delay -> sim.after(HOP, () -> {
-                                worker.open--;
-                                admission.heard(worker.name, delay);
+                                worker.open.remove(team);
+                                admission.heard(team, worker.name, delay);
                                 page.complete(null);
                             })));
             if (worker.slowness > 1) {
                 sim.after(HEDGE_AFTER, () -> {
                     if (!page.isDone()) {
-                        scan(nanos, tasks).thenRun(() -> page.complete(null));
+                        scan(team, nanos, tasks).thenRun(() -> page.complete(null));
                     }
                 });
             }
             return page;
         }
 
-        private CompletableFuture<QueueDelay> start(long nanos, List<Task> tasks) {
-            Request request = new Request();
+        private CompletableFuture<QueueDelay> start(Team team, long nanos, List<Task> tasks) {
+            Request request = new Request(team);
             tasks.add(request.task);
             request.leftNanos = (long) (nanos * slowness * coldness.applyAsDouble(sim.nowNanos() / 1e9));
             queue.add(request, request.task, sim.nowNanos());
@@ -240,7 +250,7 @@ final class SimulatedLoad {
             if (request.leftNanos > 0) {
                 queue.add(request, request.task, sim.nowNanos());
             } else {
-                request.reply.complete(delay());
+                request.reply.complete(delay(request.task.team()));
             }
             dispatch();
         }

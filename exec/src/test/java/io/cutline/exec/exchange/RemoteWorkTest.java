@@ -34,7 +34,7 @@ class RemoteWorkTest {
     void start() {
         SimNode sender = sim.start("sender");
         health = new PeerHealth(sender, sender);
-        exchanges = new ExchangeManager(health, sender, new SimulatedScans(0).catalog, Branching.FLAT, (_, _) -> {});
+        exchanges = new ExchangeManager(health, sender, new SimulatedScans(0).catalog, Branching.FLAT, (_, _, _) -> {});
 
         for (String name : NODES) {
             SimNode node = sim.start(name);

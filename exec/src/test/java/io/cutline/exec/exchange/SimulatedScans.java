@@ -172,7 +172,7 @@ final class SimulatedScans {
 
     private ExchangeManager startExchanges(SimNode node) {
 
-        var exchanges = new ExchangeManager(new PeerHealth(node, node), node, catalog, branching, (_, _) -> {});
+        var exchanges = new ExchangeManager(new PeerHealth(node, node), node, catalog, branching, (_, _, _) -> {});
         dispatchers.put(node.self(), exchanges);
         return exchanges;
     }

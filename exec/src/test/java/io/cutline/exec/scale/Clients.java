@@ -2,6 +2,7 @@ package io.cutline.exec.scale;
 
 import io.cutline.cluster.data.ModelGroups;
 import io.cutline.core.CutlineException;
+import io.cutline.core.cpu.Team;
 import io.cutline.cut.Cut;
 import io.cutline.cut.Cuts;
 import io.cutline.exec.admission.Ticket;
@@ -73,7 +74,7 @@ final class Clients {
         computed(node, PLANNING)
                 .thenCompose(_ -> node.leased())
                 .thenCompose(state -> {
-                    Ticket ticket = node.scans.door.enter(0, MAX_QUEUE_WAIT);
+                    Ticket ticket = node.scans.door.enter(Team.NOBODY, 0, MAX_QUEUE_WAIT);
                     return ticket.admitted()
                             .thenCompose(_ -> run(node, state, figures, request))
                             .whenComplete((_, _) -> ticket.close());

@@ -56,7 +56,7 @@ final class ModelScans {
         this.catalog = catalog;
         this.groups = groups;
         SimNode node = machine.process();
-        door = new Admission(node.self(), 1, node, () -> QueueDelay.NONE, ColdStart.over());
+        door = new Admission(node.self(), 1, node, _ -> QueueDelay.NONE, ColdStart.over());
 
         exchanges = new ExchangeManager(health, node, catalog, branching, door::heard);
         node.serve(WorkerCalls.SCAN, (_, request) -> work(request));

@@ -1,11 +1,14 @@
 package io.cutline.net.health;
 
+import io.cutline.core.cpu.Team;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
 import io.cutline.metadata.Timings;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
 
@@ -42,6 +45,7 @@ public final class Peer {
     private static final long PROMPT_NANOS = Duration.ofMillis(40).toNanos();
     private static final int PROBES_TO_RECOVER = 3;
 
+    private static final int TEAMS_KEPT = 32;
     private static final double NANOS_PER_OPEN_REQUEST = 1e6;
     private static final double SHORT_WAIT_NANOS = 1e7;
     private static final long OVERLOADED_NANOS = Duration.ofMillis(20).toNanos();
@@ -73,6 +77,15 @@ public final class Peer {
         }
     }
 
+    /** One team's requests to the node. A team waits mostly for its own, since workers let one that is within its share go first. */
+    private static final class Load {
+        /** All of a request's time but its useful work. */
+        final Delay delay = new Delay(Timings.DEFAULT::queueFade);
+
+        int openRequests;
+        long openWorkNanos;
+    }
+
     private final String node;
     private final Transport transport;
     private final Scheduler clock;
@@ -101,10 +114,13 @@ public final class Peer {
     private double slowStartTurns;
 
     private int openRequests;
-    private long openWorkNanos;
-    /** All of a request's time but its useful work. */
-    private final Delay delay = new Delay(Timings.DEFAULT::queueFade);
-    /** The part of that which it spent waiting for a core. */
+    /** Nobody's is always among them. */
+    private final Map<Team, Load> loads = new HashMap<>(Map.of(Team.NOBODY, new Load()));
+
+    private long delayedNanos;
+    private boolean everDelayed;
+
+    /** The part of its requests' time that they spent waiting for a core. */
     private final Delay queue;
 
     Peer(String node, Transport transport, Scheduler clock, Supplier<Timings> timings) {
@@ -165,27 +181,46 @@ public final class Peer {
     }
 
     /**
-     * About how long one more request would wait. A long wait is soon forgotten, or after an overload all callers would crowd the one replica
+     * About how long one more request of this team would wait. A long wait is soon forgotten, or after an overload all callers would crowd the one replica
      * that they had heard well of. Among small nodes a short one lasts longer, since it tells a slow machine from a quick one.
      */
-    public synchronized double waitNanos(long nowNanos) {
+    public synchronized double waitNanos(Team team, long nowNanos) {
+        Load load = loadOf(team);
         double lastingNanos = timings.get().areSparing() ? Math.min(queue.nanos(nowNanos), SHORT_WAIT_NANOS) : 0;
-        return Math.max(delay.nanos(nowNanos), lastingNanos)
+        return Math.max(load.delay.nanos(nowNanos), lastingNanos)
                 + (nowNanos - askedNanos.orElse(nowNanos))
-                + openRequests * NANOS_PER_OPEN_REQUEST
-                + openWorkNanos;
+                + load.openRequests * NANOS_PER_OPEN_REQUEST
+                + load.openWorkNanos;
     }
 
-    /** @param workNanos how long it is known to keep a core, which others will wait for */
-    public synchronized void requestOpened(long workNanos) {
+    private Load loadOf(Team team) {
+        Load load = loads.get(team);
+        if (load == null) {
+            if (loads.size() >= TEAMS_KEPT) {
+                loads.entrySet()
+                        .removeIf(old -> old.getValue().openRequests == 0
+                                && !old.getKey().equals(Team.NOBODY));
+            }
+            load = new Load();
+            loads.put(team, load);
+        }
+        return load;
+    }
+
+    /** @param workNanos how long it is known to keep a core, which the team's others will wait for */
+    public synchronized void requestOpened(Team team, long workNanos) {
+        Load load = loadOf(team);
         openRequests++;
-        openWorkNanos += workNanos;
+        load.openRequests++;
+        load.openWorkNanos += workNanos;
     }
 
-    public synchronized void requestClosed(long workNanos) {
-        assert openRequests > 0;
+    public synchronized void requestClosed(Team team, long workNanos) {
+        Load load = loadOf(team);
+        assert load.openRequests > 0;
         openRequests--;
-        openWorkNanos -= workNanos;
+        load.openRequests--;
+        load.openWorkNanos -= workNanos;
     }
 
     public synchronized boolean hasOpenRequests() {
@@ -215,12 +250,22 @@ public final class Peer {
     /** Notes that it has refused a request for lack of room. */
     public synchronized void refused() {
         queued(REFUSAL_NANOS);
-        delayed(REFUSAL_NANOS);
+        delayAll(REFUSAL_NANOS, clock.nanoTime());
     }
 
-    /** Notes time that was lost on a request to it. */
-    public synchronized void delayed(long nanos) {
-        delay.record(nanos, clock.nanoTime());
+    /** Notes time that was lost on a team's request to it. */
+    public synchronized void delayed(Team team, long nanos) {
+        delay(loadOf(team), nanos, clock.nanoTime());
+    }
+
+    private void delayAll(long nanos, long nowNanos) {
+        loads.values().forEach(load -> delay(load, nanos, nowNanos));
+    }
+
+    private void delay(Load load, long nanos, long nowNanos) {
+        load.delay.record(nanos, nowNanos);
+        everDelayed |= nanos > 0;
+        delayedNanos = nowNanos;
     }
 
     /** Notes that another node has overtaken it at a long task. A narrow link shows in no other way: it lets probes by promptly. */
@@ -306,7 +351,7 @@ public final class Peer {
     }
 
     synchronized boolean isInUse() {
-        return openRequests > 0 || (delay.nanos > 0 && clock.nanoTime() - delay.atNanos < PROBE_TIMEOUT.toNanos());
+        return openRequests > 0 || (everDelayed && clock.nanoTime() - delayedNanos < PROBE_TIMEOUT.toNanos());
     }
 
     synchronized boolean isLate() {
@@ -388,7 +433,7 @@ public final class Peer {
                 // There a probe waits with the requests. Making it a suspect for that would bring its twins down in
                 // turn.
                 queue.record(Math.min(heardNanos - probedNanos, MOST_GAP_NANOS), heardNanos);
-                delay.record(heardNanos - probedNanos, heardNanos);
+                delayAll(heardNanos - probedNanos, heardNanos);
             }
             boolean prompt = small || heardNanos - probedNanos <= promptNanos();
             probesOwed = prompt ? Math.max(0, probesOwed - 1) : PROBES_TO_RECOVER;

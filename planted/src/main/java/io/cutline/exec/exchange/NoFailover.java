@@ -1,5 +1,6 @@
 package io.cutline.exec.exchange;
 
+import io.cutline.core.cpu.Team;
 import io.cutline.core.rpc.NoReply;
 import io.cutline.net.health.Peer;
 import io.cutline.planted.StandIn;
@@ -14,7 +15,7 @@ public final class NoFailover {
     }
 
     @StandIn(in = ReplicaSelector.class)
-    static double waitNanos(Peer peer, long nowNanos) {
+    static double waitNanos(Peer peer, Team team, long nowNanos) {
         return 0;
     }
 

@@ -22,6 +22,7 @@ public final class RequestSession implements AutoCloseable, Client.Sender {
             "max_staleness", "cutline.max_staleness",
             "max_queue_wait", "cutline.max_queue_wait",
             "cache", "cutline.cache",
+            "application_name", "application_name",
             "statement_timeout", "statement_timeout");
 
     private final Request request;

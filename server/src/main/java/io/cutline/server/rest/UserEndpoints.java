@@ -136,7 +136,7 @@ public final class UserEndpoints {
     /** They replace all that the role had, so those that are left out are set to none. */
     private static Map<Limit.Resource, Long> limits(JsonNode json) {
         Map<Limit.Resource, Long> limits = new EnumMap<>(Limit.Resource.class);
-        Arrays.stream(Limit.Resource.values()).forEach(resource -> limits.put(resource, 0L));
+        Limit.Resource.inForce().forEach(resource -> limits.put(resource, 0L));
         Json.asObject(json, "limits").forEachEntry((label, value) -> {
             Limit.Resource resource = Limit.Resource.named(label);
             limits.put(resource, resource.parse(value.asText()));

@@ -10,7 +10,6 @@ import io.cutline.metadata.AccessChange.Expect;
 import io.cutline.plan.algebra.Lists;
 import io.cutline.sql.Accounts;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.EnumMap;
 import java.util.List;
@@ -109,7 +108,7 @@ final class AccessParser {
         String name = tokens.name();
         Map<Limit.Resource, Long> limits = new EnumMap<>(Limit.Resource.class);
         if (tokens.accept("reset", "all")) {
-            Arrays.stream(Limit.Resource.values()).forEach(resource -> limits.put(resource, 0L));
+            Limit.Resource.inForce().forEach(resource -> limits.put(resource, 0L));
         } else if (tokens.accept("reset")) {
             limits.put(Limit.Resource.named(tokens.name()), 0L);
         } else if (tokens.accept("set")) {

@@ -5,6 +5,7 @@ import io.cutline.core.ErrorCode;
 import io.cutline.core.access.Limit;
 import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.cpu.Effort;
+import io.cutline.core.cpu.Team;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.exec.admission.Ticket;
 import java.time.Duration;
@@ -99,9 +100,9 @@ final class CancellationToken implements AutoCloseable {
         await(given.admitted());
     }
 
-    /** Waits until a statement that has begun may use the workers. */
-    void awaitTurn() {
-        ticket.map(Ticket::turn).filter(turn -> !turn.isDone()).ifPresent(this::await);
+    /** Empty unless the statement came through the door. */
+    Optional<Team> team() {
+        return ticket.map(Ticket::team);
     }
 
     /** Does work that a client is waiting for. Between such calls the statement goes at its client's pace. */

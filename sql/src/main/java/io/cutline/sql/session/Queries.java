@@ -189,7 +189,6 @@ final class Queries implements QueryResult.Owner {
 
     private QueryResult.Run run(PreparedQuery query, List<Object> values, Snapshot snapshot, CancellationToken watch) {
         try {
-            watch.awaitTurn();
             Engine.Query bound = bind(query.planned(), values, snapshot, watch);
             // Literals that were lifted are still in the tokens, and a query that has any has no other values.
             List<Expr.Literal> parameters = bound.params().subList(0, values.size());
@@ -363,7 +362,8 @@ final class Queries implements QueryResult.Owner {
                 host.caller().limit(Limit.Resource.QUERY_MEMORY),
                 planned.compiled().subqueryRisk() == SubqueryRisk.ANY_TIME,
                 Engine.Query.patienceMillisFor(watch.timeLeft()),
-                settings.get(Setting.IGNORE_MALFORMED).equals("on"));
+                settings.get(Setting.IGNORE_MALFORMED).equals("on"),
+                watch.team());
     }
 
     @Override

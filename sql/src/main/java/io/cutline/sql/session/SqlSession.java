@@ -293,6 +293,7 @@ final class SqlSession implements Session {
             watch.awaitAdmission(host.engine()
                     .admission()
                     .enter(
+                            host.caller().team(settings.get(Setting.APPLICATION_NAME)),
                             Shape.hash(tokens) + (host.aliases().isAtNamedCut() ? 1 : 0),
                             settings.duration(Setting.MAX_QUEUE_WAIT),
                             host.caller()));

@@ -61,7 +61,7 @@ final class FakeNode implements MetadataView, Cuts, Engine, Transport, Scheduler
 
     final MemoryPool pool = MemoryPool.withLimits(Map.of());
     final Memory memory = Memory.of(pool.child(MemoryUse.QUERIES));
-    final Admission admission = new Admission("node", 1, this, () -> QueueDelay.NONE, ColdStart.over());
+    final Admission admission = new Admission("node", 1, this, _ -> QueueDelay.NONE, ColdStart.over());
     long queryBytes = Long.MAX_VALUE;
     final AtomicInteger leases = new AtomicInteger();
     final AtomicInteger executions = new AtomicInteger();

@@ -1,0 +1,54 @@
+# A share of the cores for each team
+
+## The problem
+
+[The scheduler and the door](scheduler.md) knew a query's cost, and not whose it was. At 09c368c4, twelve analysts who each repeated a query of 1 s, under the strictest limit there is, got 18 of 25 runs of a 257 ms panel refused. An important query need not be light.
+
+## On workers
+
+`RunQueue` gives the next core to the team that has had the least CPU for its share. Within a team it is the feedback queue that it was, so a cluster with one team runs as before.
+
+| option | what is wrong with it |
+| --- | --- |
+| Teams take turns only within the heavy levels | Each page of a heavy scan is a new task, and starts light. And a flood of light queries would starve every other team's reports. |
+| Strictly by team | Beside 24 users with their own logins, light dashboards would get a twenty-fifth of the cores by default, where before they went first. |
+| **By team, with savings, a loan for light work, and more weight for light work beside a crowd** | Three rules where there was one. |
+
+A team saves up 200 ms of the whole node, and light work may borrow 100 more. A thread that ranks well above those that are running does not wait for their slices to end, as light work never did for heavy.
+
+## At the door
+
+The study proposed one window with a queue for each team, which charges expected costs. That would have been a second account of CPU, on each coordinator, beside the workers' true one.
+Instead **each team has its own windows, steered by how long its own tasks wait**. A team within its share does not wait on workers, so its windows stay open. The door needs to know no shares, but to divide the least windows.
+
+## Simulated
+
+Six nodes of four cores (`TeamSharesTest`), ten seeds. Panels of 12, 50 and 260 ms take a third of the cores.
+
+| beside them | panels refused | p99, times the quiet one | of 16 idle cores, the others get |
+| --- | ---: | ---: | ---: |
+| 64 clients with queries of 2 s, all one team with the panels (one seed) | 161 of 4,179 | 11 | |
+| the same as another team | 0 | 1.02 to 1.11 | 16 to 18 |
+| 24 or 300 users, with a share of 100 for the panels | 0 | 1.02 to 1.10 | 13 to 17 |
+
+Answers are counted by the mean cost of their kind, so the last column can pass 16. Shares of 3 to 1 gave 2.9 to 3.3 to 1, whether the two teams' queries took 20 ms or 1 s.
+
+### Wrong guesses
+
+1. **Workers alone decide the shares.** They do only where a team has a task waiting. With a target of 2 ms for heavy work, its window left workers without one, and 3 to 1 came out as 2.5 and 3.8. Beside other teams the target is now up to 16 ms more.
+2. **Replicas can be chosen as before.** They were chosen by all open work, which was mostly the analysts'. So the panels all went to whichever node had least of that, and passed their share there: p99 rose 3.5 to 6.6 times. `Peer` now keeps open work and delays for each team.
+3. **A crowd is the teams that are on a worker now.** Heavy queries go from worker to worker, and their teams save up on each meanwhile. Light panels had 106 refusals. Counting the last 10 s left 10, and a weight of three times the crowd none.
+4. **A team saves up whenever it uses less than its share.** Alone on a node it set the pace of virtual time, and so saved nothing. Each newcomer then spent its own savings first, and the panels' p99 was 1 s. Idle cores now move virtual time on.
+5. **32 teams at a door.** Each may always run one query, so a flood under 2,000 names had a p99 of 5.8 s. With 16 it is 3.4 s.
+
+**Not mended:** a thousand clients that begin an unknown heavy query in the same instant get hundreds admitted, as before. The panels are unharmed, but none of those queries ends for 25 s.
+
+## No waiting out a fault
+
+For two minutes after a fault a query could take its cut, wait 6 s or more for its turn, and not be refused ([bug 59](bugs/59-returning-node-near-capacity.md#waiting-out-a-fault), last at 5e5e9305). That kept promise 6 for loads that the remaining nodes could not bear, by breaking promise 9, and it kept a flood beside a fault waiting too.
+`UsualLoad`, a ticket's turn and a lane's overrun are deleted. In `RecoveryBacklogTest`, nodes that are slowed 1.6 times for 20 s refuse nothing at 55% of their usual capacity. At 80% they refuse the excess within 2 s, and p99 stays under 3 s, where answers took up to 9.
+So a cluster that runs above what it can bear without a node now gets refusals when it loses one.
+
+## A core's last shape
+
+A core that ends a light task prefers one of the next five with the same `Task.shape`, and passes the oldest at most four times. Its gain was not measured.
