@@ -29,6 +29,10 @@ import java.util.stream.IntStream;
  */
 final class IndexLife {
     private static final int FIELDS = 3;
+
+    /** Only this field has earlier values that do not fit, and so ignores those. The others are mapped as users do by default. */
+    private static final int LENIENT_FIELD = 2;
+
     private static final int WRITES_PER_FIELD = 6;
     private static final int BAD_REQUEST = 400;
     private static final int NOT_FOUND = 404;
@@ -77,8 +81,8 @@ final class IndexLife {
             notebook.creations().readLock().unlock();
         }
         while (fields < FIELDS && !notebook.isOver()) {
-            String mapping =
-                    "{\"properties\": {\"f%d\": {\"type\": \"long\", \"ignore_malformed\": true}}}".formatted(fields);
+            String options = fields == LENIENT_FIELD ? ", \"ignore_malformed\": true" : "";
+            String mapping = "{\"properties\": {\"f%d\": {\"type\": \"long\"%s}}}".formatted(fields, options);
             if (expect("new fields", untilClear("PUT", "/_mapping", mapping), RestClient.Response::ok)) {
                 fields++;
                 IntStream.range(0, WRITES_PER_FIELD).forEach(_ -> write());
@@ -138,7 +142,7 @@ final class IndexLife {
                 source.put("f" + field, random.nextLong());
                 row.add(source.get("f" + field).toString());
             } else {
-                if (random.nextBoolean()) {
+                if (random.nextBoolean() && field == LENIENT_FIELD) {
                     source.put("f" + field, "no number");
                 }
                 row.add(NULL);

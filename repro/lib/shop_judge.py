@@ -1,0 +1,97 @@
+"""Replays the answers of join_check.py in SQLite, each over the writes that its cut holds."""
+
+import collections
+import datetime
+import re
+import sqlite3
+from typing import Any, NamedTuple
+
+from lib.shop_writes import FIELDS, Change, Doc
+
+AFFINITY = {"long": "INTEGER", "integer": "INTEGER", "boolean": "INTEGER", "double": "REAL"}
+History = dict[tuple[str, int, int], list[Change]]
+
+
+class Answer(NamedTuple):
+    seconds: float
+    how: str
+    query: str
+    params: list[Any]
+    cut: dict[str, Any]
+    rows: list[list[Any]]
+
+
+def truncate(unit: str, at: str | None) -> str | None:
+    return at and (at[:10] if unit == "day" else at[:8] + "01") + "T00:00:00.000Z"
+
+
+def comparable(value: Any) -> str:
+    """The same for a value of SQLite, of JSON and of PostgreSQL's text."""
+    if value in ("t", "f") or isinstance(value, bool):
+        value = int(value in ("t", True))
+    text = repr(value) if value is None else str(value)
+    if re.match(r"\d{4}-\d\d-\d\d[T ]", text):
+        return str(datetime.datetime.fromisoformat(text))
+    if re.fullmatch(r"-?\d+\.\d+(?:[eE][-+]?\d+)?", text):
+        return f"{round(float(text) + 1e-10, 7):.12g}"
+    return text
+
+
+class Replay:
+    def __init__(self, history: History) -> None:
+        self.history, self.db = history, sqlite3.connect(":memory:")
+        self.applied: collections.Counter[tuple[str, int, int]] = collections.Counter()
+        self.editions: dict[str, int] = {}
+        self.db.create_function("date_trunc", 2, truncate, deterministic=True)
+        self.db.create_function("has", 2, lambda text, word: word in (text or "").split(), deterministic=True)
+        for table, fields in FIELDS.items():
+            columns = ", ".join(f"{name} {AFFINITY.get(kind, 'TEXT')}" for name, kind in fields.items())
+            self.db.execute(f"CREATE TABLE {table} (_id TEXT PRIMARY KEY, {columns})")
+            for key in fields.keys() & {"code", "num", "pid"}:
+                self.db.execute(f"CREATE INDEX {table}_{key} ON {table} ({key})")
+
+    def put(self, table: str, id: str, doc: Doc | None) -> None:
+        if doc is None:
+            self.db.execute(f"DELETE FROM {table} WHERE _id = ?", [id])
+        else:
+            values = [id, *map(doc.get, FIELDS[table])]
+            self.db.execute(f"REPLACE INTO {table} VALUES ({', '.join('?' * len(values))})", values)
+
+    def move(self, table: str, numbers: list[int]) -> None:
+        if self.editions.setdefault(table, len(numbers)) != len(numbers):
+            self.move(table, [-1] * self.editions[table])
+            self.editions[table] = len(numbers)
+        for shard, seq in enumerate(numbers):
+            key = table, len(numbers), shard
+            changes, at = self.history[key], self.applied[key]
+            while at < len(changes) and changes[at].seq <= seq:
+                self.put(table, changes[at].id, changes[at].after)
+                at += 1
+            while at and changes[at - 1].seq > seq:
+                at -= 1
+                self.put(table, changes[at].id, changes[at].before)
+            self.applied[key] = at
+
+    def fault_of(self, answer: Answer) -> str | None:
+        is_first = not self.editions
+        for name, numbers in answer.cut["seq_no"].items():
+            self.move(name.split("_")[0], numbers)
+        if (
+            is_first
+            or len(self.editions) > self.db.execute("SELECT count(DISTINCT tbl) FROM sqlite_stat1").fetchone()[0]
+        ):
+            self.db.execute("ANALYZE")
+        replayed = self.db.execute(answer.query.replace("match(", "has(").replace("$", "?"), answer.params)
+        right, got = ([tuple(map(comparable, row)) for row in rows] for rows in (replayed, answer.rows))
+        extra, missing = (collections.Counter(a) - collections.Counter(b) for a, b in ((got, right), (right, got)))
+        if got == right or ("LIMIT" not in answer.query and not extra and not missing):
+            return None
+        return (
+            f"at {answer.seconds:.1f}s, {answer.how}: {answer.query} {answer.params} at {answer.cut}: {len(got)} rows"
+            f" for {len(right)}, extra {list(extra)[:3]}, missing {list(missing)[:3]}"
+        )
+
+
+def faults_among(history: History, answers: list[Answer]) -> list[str]:
+    replay = Replay(history)
+    return [fault for fault in map(replay.fault_of, answers) if fault]

@@ -1,0 +1,111 @@
+"""Random panels for join_check.py, in SQL that SQLite reads too. `{name}` is a hole that each use fills afresh."""
+
+import random
+from collections.abc import Callable
+from typing import Any
+
+from lib.shop_writes import AREAS, DAY, KINDS, STATES, TIERS, TODAY, WORDS, ZONES, instant, skewed
+
+
+def moment(lot: random.Random) -> str:
+    millis = TODAY - skewed(lot, 450) * DAY
+    return instant(millis + lot.choice([0, 0, 1, -1, lot.randrange(DAY)]))
+
+
+HOLES: dict[str, Callable[[random.Random], Any]] = {
+    "zone": lambda lot: (ZONES + ["nowhere"])[skewed(lot, 9)],
+    "kind": lambda lot: lot.choice(KINDS),
+    "stars": lambda lot: lot.randint(4, 21) / 4,
+    "staff": lambda lot: skewed(lot, 5000),
+    "word": lambda lot: lot.choice(WORDS),
+    "state": lambda lot: lot.choice(STATES),
+    "at": moment,
+    "cents": lambda lot: skewed(lot, 10**6) - 1,
+    "pid": lambda lot: skewed(lot, 100),
+    "code": lambda lot: f"ké{skewed(lot, 500)}",
+    "tier": lambda lot: lot.choice(TIERS),
+    "area": lambda lot: lot.choice(AREAS),
+    "limit": lambda lot: lot.choice([1, 5, 20, 100]),
+}
+OF_STORES = """s.zone = {zone}; s.zone = {zone} AND s.stars >= {stars}; s.zone = {zone} AND s.stars >= {stars}; s.kind = {kind}
+    ; s.kind = {kind} AND s.live; s.zone IN ({zone}, {zone}, {zone}); (s.zone = {zone} OR s.kind = {kind}); s.stars < {stars}
+    ; s.staff BETWEEN {staff} AND {staff}; s.zone = {zone} AND s.staff > {staff}; s.zone <> {zone}; s.zone IS NULL; true; true
+    ; NOT s.live; s.live IS NOT TRUE; s.kind > {kind}; match(s.title, {word}); s.code = {code}; coalesce(s.zone, 'north') = {zone}
+    ; s.kind LIKE 'kind1%'; s.zone NOT IN ({zone}, {zone}) AND s.kind = {kind}; s.stars * 100 > s.staff; s.code IS NULL"""
+OF_SALES = """true; true; true; o.at >= {at}; o.at >= {at}; o.at > {at}; o.at < {at}; o.at BETWEEN {at} AND {at}; o.state = {state}
+    ; o.state <> {state}; o.state = {state} AND o.at >= {at}; o.cents > {cents}; o.at IS NULL; match(o.note, {word}); o.pid = {pid}
+    ; o.pid = {pid} AND o.at >= {at}; (o.at >= {at} OR o.state = {state}); o.qty <= 0"""
+OF_PEOPLE = "p.tier = {tier}; p.area = {area} AND p.tier <> {tier}; true"
+GROUPS = """s.kind; s.kind; s.zone; s.stars; s.live; s.code; s.code; s.title; s.staff; o.state; o.qty; o.code; o.pid
+    ; date_trunc('day', o.at); date_trunc('month', o.at); s.stars >= 3; s.zone || s.kind"""
+SUMS = """count(*); count(*); count(*); sum(o.cents); sum(o.cents); sum(o.cents); sum(o.qty); count(o.cents); count(s.zone); avg(o.qty)
+    ; min(o.cents); max(o.cents); max(o.at); min(o.at); min(s.title); max(s.stars); sum(s.staff); count(DISTINCT o.pid)
+    ; count(DISTINCT s.code); count(DISTINCT s._id); sum(o.cents) FILTER (WHERE o.state = {state}); sum(o.cents * o.qty)
+    ; sum(CASE WHEN s.live THEN o.cents ELSE 0 END); sum(o.qty * s.staff); count(*) FILTER (WHERE o.at >= {at})"""
+COLUMNS = "o.cents; o.at; o.state; o.code; o.note; o.qty; s.title; s.zone; s.stars; s.live; s.staff; s.code"
+KEYS = "o.code = s.code; " * 8 + "o.num = s.num; o.num = s.num; o.code = s.code AND o.num = s.num; o.num + 1 = s.num"
+
+
+def panel(lot: random.Random) -> str:
+    """A query whose rows are determined. Their order is too, if it has a LIMIT."""
+
+    def some(choices: str, count: int = 1) -> str:
+        return ", ".join(dict.fromkeys(choice.strip() for choice in lot.sample(choices.split(";"), count)))
+
+    def order(by: str) -> str:
+        return f"{by} {lot.choice(['DESC', 'DESC', 'ASC'])} NULLS {lot.choice(['FIRST', 'LAST'])}"
+
+    key, stores, sales = some(KEYS), some(OF_STORES), some(OF_SALES)
+    sums, groups = some(SUMS, lot.choice([1, 2, 2, 4])), some(GROUPS, lot.choice([1, 1, 2]))
+    if lot.random() < 0.4:
+        sums = "count(*), sum(o.cents)"
+    inner = f"sales o JOIN stores s ON {key} WHERE {stores} AND {sales}"
+    joined = lot.choice(
+        [inner] * 8
+        + [
+            f"sales o LEFT JOIN stores s ON {key} WHERE {sales}",
+            f"sales o LEFT JOIN stores s ON {key} AND {stores} WHERE {sales}",
+            f"sales o LEFT JOIN stores s ON {key} WHERE {stores} AND {sales}",
+            f"stores s LEFT JOIN sales o ON {key} AND {sales} WHERE {stores}",
+            f"sales o JOIN stores s ON {key} AND o.qty < s.stars WHERE {stores} AND {sales}",
+            f"sales o JOIN stores s ON o.code IS NOT DISTINCT FROM s.code WHERE s.kind = {{kind}} AND {sales}",
+        ]
+    )
+    three = f"sales o JOIN stores s ON {key} {lot.choice(['', '', 'LEFT'])} JOIN people p ON o.pid = p.pid"
+    three += f" WHERE {stores} AND {sales} AND {some(OF_PEOPLE)}"
+    negated, by_sum = lot.choice(["", "NOT"]), some("sum(o.cents); sum(o.cents); count(*); sum(o.qty); max(o.cents)")
+    top, first = some("s.code; s.code; s._id; s.title; o.code"), some("o.at; o.at; o.at; o.cents; s.stars")
+    rows, page = f"o._id, s._id, {some(COLUMNS, 3)}", "LIMIT {limit}" + lot.choice(["", "", "", " OFFSET 30"])
+    return lot.choice(
+        [f"SELECT {groups}, {sums} FROM {joined} GROUP BY {groups}"] * 6
+        + [f"SELECT {sums} FROM {joined}"] * 2
+        + [f"SELECT {rows} FROM {joined} ORDER BY {order(first)}, {order('1')}, {order('2')} {page}"] * 3
+        + [f"SELECT {top}, {by_sum} FROM {joined} GROUP BY 1 ORDER BY {order('2')}, {order('1')} {page}"] * 3
+        + [f"SELECT p.area, {sums} FROM {three} GROUP BY 1"] * 2
+        + [
+            f"SELECT {rows} FROM {joined} AND {some('o.pid = {pid}; s.kind = {kind} AND s.zone = {zone}')}",
+            f"SELECT p.tier, count(*), sum(o.cents) FROM sales o"
+            f" JOIN people p ON o.pid = p.pid WHERE {sales} AND {some(OF_PEOPLE)} GROUP BY 1",
+            f"SELECT count(*), sum(s.staff) FROM stores s WHERE {stores}"
+            f" AND {negated} EXISTS (SELECT 1 FROM sales o WHERE {key.replace(' + 1', '')} AND {sales})",
+            f"SELECT o.state, count(*), sum(o.cents) FROM sales o WHERE {sales} AND o.code {negated} IN"
+            f" (SELECT s.code FROM stores s WHERE {stores} {lot.choice(['', 'AND s.code IS NOT NULL'])}) GROUP BY 1",
+            f"SELECT count(*), sum(o.cents) FROM sales o WHERE {sales}"
+            f" AND {negated} EXISTS (SELECT 1 FROM stores s WHERE {key} AND {stores})",
+        ]
+    )
+
+
+def fill(text: str, lot: random.Random, binds: bool) -> tuple[str, list[Any]]:
+    """Fills the holes with parameters, or with literals."""
+    values: list[Any] = []
+
+    class Filler(dict[str, str]):
+        def __missing__(self, hole: str) -> str:
+            value = HOLES[hole](lot)
+            if not binds:
+                return "'" + value.replace("'", "''") + "'" if isinstance(value, str) else str(value)
+            values.append(value)
+            return f"${len(values)}"
+
+    return text.format_map(Filler()), values
