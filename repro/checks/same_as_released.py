@@ -2,13 +2,17 @@
 
     rows      every type of field through scans and joins: as text, binary, COPY and JSON, under several settings
     changes   statements that have run often, after a change of their values, zone, mapping, alias, view or index
+    growth    statements that were brief, and then are huge, slow or fail
 
 Further arguments are flags for this build's nodes."""
 
+import itertools
 import json
 import random
+import re
 import struct
 import sys
+import time
 from collections.abc import Callable
 from typing import Any
 
@@ -61,7 +65,7 @@ compared = 0
 
 class Session(Pg):
     def raw(self) -> list[bytes]:
-        """Rows, their description and any SQLSTATE. COPY's data is given by the line."""
+        """Rows and tags, or only the SQLSTATE. COPY's data is given by the line."""
         messages, copied = [], b""
         while (head := self.f.read(5))[:1] != b"Z":
             body = self.f.read(struct.unpack("!I", head[1:])[0] - 4)
@@ -72,22 +76,28 @@ class Session(Pg):
             elif head[:1] in b"DC":
                 messages.append(body)
         self.f.read(1)
+        if messages and re.fullmatch(rb"C\w{5}", messages[-1]):
+            return messages[-1:]
         return messages + copied.splitlines(keepends=True)
 
     def simple(self, query: str) -> list[bytes]:
         self.send(b"Q", query.encode() + b"\0")
         return self.raw()
 
-    def prepared(self, query: str, params: list[Any], binary: bool = False) -> list[bytes]:
-        """Each text is parsed once, under a name."""
+    def prepared(self, query: str, params: list[Any], binary: bool = False, pages: int = 0) -> list[bytes]:
+        """Each text is parsed once, under a name. The first rows are fetched in so many pages of seven."""
         name, known = f"s{abs(hash(query))}\0".encode(), self.__dict__.setdefault("known", set())
         if name not in known:
-            known.add(name)
             self.send(b"P", name + query.encode() + b"\0\0\0")
+            self.send(b"S")
+            if refusal := self.raw():
+                return refusal
+            known.add(name)
         texts = [None if value is None else str(value).encode() for value in params]
         values = b"".join(struct.pack("!i", -1 if v is None else len(v)) + (v or b"") for v in texts)
         self.send(b"B", b"\0" + name + struct.pack("!hh", 0, len(params)) + values + struct.pack("!hh", 1, binary))
-        self.send(b"E", bytes(5))
+        for count in [7] * pages + [0]:
+            self.send(b"E", b"\0" + struct.pack("!I", count))
         self.send(b"S")
         return self.raw()
 
@@ -185,6 +195,14 @@ def changes() -> None:
         (f"SELECT count(*), sum(f.late), sum(d.late) {through} WHERE d.it > $1", [numbers]),
         (f"SELECT count(*) {through} WHERE match(d.tx, $1) AND f.dt < now() - interval '1 day'", [["a", "b q", ""]]),
         ("SELECT d.kw, count(*) FROM f JOIN chosen d ON f.k = d.k WHERE f.it = $1 GROUP BY 1", [numbers]),
+        (f"SELECT count(*) FILTER (WHERE d.it > $1), sum(CASE WHEN f.kw = $2 THEN 1 END) {through}", [numbers, texts]),
+        ("SELECT count(*), count(d.k) FROM f LEFT JOIN dims d ON f.k = d.k AND d.it = $1 AND f.it < $2", [numbers] * 2),
+        (f"SELECT count(*) {through} WHERE ($1::int IS NULL OR d.it = $1) AND f.it NOT IN ($2, 5)", [numbers] * 2),
+        (f"SELECT count(*) {through} WHERE d.it = ANY($1::int[])", [["{}", "{0}", "{0,NULL,-7}", None]]),
+        (f"SELECT count(*) {through} WHERE $1::int <> 0 AND d.n < 9000 / $1::int", [numbers]),
+        ("SELECT count(*) FROM f WHERE k NOT IN (SELECT k FROM dims WHERE it = $1) AND n >= $2", [numbers] * 2),
+        ("SELECT count(*) FROM f, dims d WHERE f.n = $1 AND d.n = f.n AND d.db >= $2", [numbers, [0, 0.1, "NaN"]]),
+        ("SELECT n FROM f WHERE _id = $1", [["0", "2", "4", "none", None]]),
         ("SELECT * FROM dims WHERE n < $1", [[3, 9]]),
     ]
     lot = random.Random(1)
@@ -236,6 +254,35 @@ def changes() -> None:
     ask_all("the key changed its type")
 
 
+def growth() -> None:
+    wide = f"SELECT f.n, d.n, repeat(f.k, $2::int) {JOIN} WHERE f.n < $1"
+    failing = f"SELECT f.n, 100 / (f.n - $2::int) {JOIN} WHERE f.n < $1"
+    slow = "SELECT count(*) FROM f a, f b, f c WHERE a.n < $1 AND b.n < $1 AND c.n < $1 AND (a.n + b.n + c.n) % 7 = $2"
+    in_all_sessions("SET statement_timeout = '4s'")
+    for text, small, others in (
+        (wide, [3, 1], [[2000, 1], [2000, 2000], [40, 100_000], [5, 2**30]]),
+        (f"{wide} ORDER BY 1, 2", [3, 1], [[2000, 2000]]),
+        (failing, [3, 9], [[2000, 1900], [2000, 5000]]),
+        (slow, [2, 0], [[200, 1], [2000, 1]]),
+    ):
+        for params, pages, begins in itertools.product(others, (0, 3), ("", "BEGIN ISOLATION LEVEL REPEATABLE READ")):
+            if text == slow and pages:
+                continue
+            in_all_sessions(begins)
+            for turn in [small] * 14 + [params]:
+                began = time.time()
+                compare(
+                    f"{begins} {text} {turn} {pages}", lambda _, session: session.prepared(text, turn, False, pages)
+                )
+                if time.time() - began > 12:
+                    end(f"BUG: {text} {turn} outlasted its timeout", 1)
+            in_all_sessions("ROLLBACK")
+        for turn in [each for params in others for each in [small] * 14 + [params]]:
+            compare(
+                f"JSON {text} {turn}", lambda cluster, _: [] if turn == [2000, 1] else over_http(cluster, text, turn)
+            )
+
+
 QUICK = "-Dcutline.cores=2 -XX:TieredStopAtLevel=1"
 with Cluster(3, "600m", f"-ea {QUICK} {' '.join(sys.argv[2:])}") as new:
     lib.PRODUCT, lib.PORT, lib.SCRATCH = built(), PORT + 50, SCRATCH
@@ -243,6 +290,6 @@ with Cluster(3, "600m", f"-ea {QUICK} {' '.join(sys.argv[2:])}") as new:
         sessions = [Session(old, 0), *(Session(new, node) for node in range(3))]
         make("f", 2000, 1)
         make("d", 400, 2)
-        {"rows": rows, "changes": changes}[sys.argv[1]]()
+        {"rows": rows, "changes": changes, "growth": growth}[sys.argv[1]]()
 say(compared, "answers were compared")
 end(*((f"BUG: {len(differences)} answers differ", 1) if differences else ("ok", 0)))

@@ -32,7 +32,7 @@ def comparable(value: Any) -> str:
     text = repr(value) if value is None else str(value)
     if re.match(r"\d{4}-\d\d-\d\d[T ]", text):
         return str(datetime.datetime.fromisoformat(text))
-    if re.fullmatch(r"-?\d+\.\d+(?:[eE][-+]?\d+)?", text):
+    if re.fullmatch(r"-0|-?\d+\.\d+(?:[eE][-+]?\d+)?", text):
         return f"{round(float(text) + 1e-10, 7):.12g}"
     return text
 

@@ -31,13 +31,14 @@ OF_STORES = """s.zone = {zone}; s.zone = {zone} AND s.stars >= {stars}; s.zone =
     ; s.kind = {kind} AND s.live; s.zone IN ({zone}, {zone}, {zone}); (s.zone = {zone} OR s.kind = {kind}); s.stars < {stars}
     ; s.staff BETWEEN {staff} AND {staff}; s.zone = {zone} AND s.staff > {staff}; s.zone <> {zone}; s.zone IS NULL; true; true
     ; NOT s.live; s.live IS NOT TRUE; s.kind > {kind}; match(s.title, {word}); s.code = {code}; coalesce(s.zone, 'north') = {zone}
-    ; s.kind LIKE 'kind1%'; s.zone NOT IN ({zone}, {zone}) AND s.kind = {kind}; s.stars * 100 > s.staff; s.code IS NULL"""
+    ; s.kind LIKE 'kind1%'; s.zone NOT IN ({zone}, {zone}) AND s.kind = {kind}; s.stars * 100 > s.staff; s.code IS NULL
+    ; s.live AND 12 / s.floors > 4; s.floors <> 0 AND 12 / s.floors < 5; s.stars = 0; s.floors >= 2 AND s.zone = {zone}"""
 OF_SALES = """true; true; true; o.at >= {at}; o.at >= {at}; o.at > {at}; o.at < {at}; o.at BETWEEN {at} AND {at}; o.state = {state}
     ; o.state <> {state}; o.state = {state} AND o.at >= {at}; o.cents > {cents}; o.at IS NULL; match(o.note, {word}); o.pid = {pid}
     ; o.pid = {pid} AND o.at >= {at}; (o.at >= {at} OR o.state = {state}); o.qty <= 0"""
 OF_PEOPLE = "p.tier = {tier}; p.area = {area} AND p.tier <> {tier}; true"
 GROUPS = """s.kind; s.kind; s.zone; s.stars; s.live; s.code; s.code; s.title; s.staff; o.state; o.qty; o.code; o.pid
-    ; date_trunc('day', o.at); date_trunc('month', o.at); s.stars >= 3; s.zone || s.kind"""
+    ; date_trunc('day', o.at); date_trunc('month', o.at); s.stars >= 3; s.zone || s.kind; s.floors"""
 SUMS = """count(*); count(*); count(*); sum(o.cents); sum(o.cents); sum(o.cents); sum(o.qty); count(o.cents); count(s.zone); avg(o.qty)
     ; min(o.cents); max(o.cents); max(o.at); min(o.at); min(s.title); max(s.stars); sum(s.staff); count(DISTINCT o.pid)
     ; count(DISTINCT s.code); count(DISTINCT s._id); sum(o.cents) FILTER (WHERE o.state = {state}); sum(o.cents * o.qty)

@@ -12,7 +12,8 @@ from lib.promise_lab import Lab
 Doc = dict[str, Any]
 TABLES = {
     "sales": "code keyword, num long, pid long, state keyword, cents long, qty integer, at date, note text",
-    "stores": "code keyword, num long, zone keyword, kind keyword, stars double, staff integer, live boolean, title text",
+    "stores": "code keyword, num long, zone keyword, kind keyword, stars double, staff integer, live boolean,"
+    " title text, floors long",
     "people": "pid long, tier keyword, area keyword",
 }
 FIELDS = {table: dict(field.split() for field in fields.split(", ")) for table, fields in TABLES.items()}
@@ -20,6 +21,7 @@ ZONES = ["north", "south", "east", "west", "", "Öst", "a\tb", "q\"\\'x"]
 KINDS = [f"kind{i}" for i in range(12)]
 STATES = ["done", "done", "done", "open", "sent", "void"]
 WORDS = [f"w{i}" for i in range(60)]
+STARS = [-0.0, 0.0, *(half / 2 for half in range(2, 11))]
 TIERS, AREAS = ["gold", "silver", "tin"], [f"area{i}" for i in range(6)]
 TODAY, DAY = 1_798_761_600_000, 86_400_000
 
@@ -64,8 +66,8 @@ class Shop:
         elif table == "stores":
             key = number if lot.random() < 0.93 else lot.choice([skewed(lot, stores), *lot.sample(range(stores), 5)])
             doc = {"code": f"ké{key}", "num": key - 5, "zone": ZONES[skewed(lot, 8)], "kind": lot.choice(KINDS)}
-            doc |= {"stars": lot.randint(2, 10) / 2, "staff": skewed(lot, 5000), "live": lot.random() < 0.5}
-            doc |= {"title": words}
+            doc |= {"stars": lot.choice(STARS), "staff": skewed(lot, 5000), "live": lot.random() < 0.5}
+            doc |= {"title": words, "floors": lot.randint(1, 4)}
         else:
             key = number if lot.random() < 0.97 else skewed(lot, self.sizes["people"])
             doc = {"pid": key, "tier": lot.choice(TIERS), "area": lot.choice(AREAS)}
@@ -79,12 +81,14 @@ class Writer:
         self.shop, self.table, self.shards, self.index = shop, table, shards, index or table
         self.lot, self.version, self.count = random.Random(seed), 0, shop.sizes[table]
         self.docs: dict[str, Doc | None] = {}
-        for _ in range(60):
-            if shop.lab.create(self.index, shards, FIELDS[table], self.lot.choice(shop.lab.nodes))[0] in (200, 400):
-                break
+        early = {name: kind for name, kind in FIELDS[table].items() if name != "floors"}
+        while shop.lab.create(self.index, shards, early, self.lot.choice(shop.lab.nodes))[0] not in (200, 400):
             time.sleep(0.5)
         for start in range(0, self.count, 2000):
             self.send({n: shop.draw(table, self.lot, n) for n in range(start, min(self.count, start + 2000))})
+        whole = {"properties": {name: {"type": kind} for name, kind in FIELDS[table].items()}}
+        while shop.lab.call(self.lot.choice(shop.lab.nodes), "PUT", f"/{self.index}/_mapping", whole)[0] != 200:
+            time.sleep(0.5)
 
     def change(self, count: int) -> None:
         """Adds, deletes, replaces, or changes one field. Hot keys and the newest rows change most."""
@@ -112,6 +116,10 @@ class Writer:
 
     def send(self, docs: dict[int, Doc | None]) -> None:
         self.version += 1
+        for new in filter(None, docs.values()):
+            if "floors" in new:
+                # A query may divide by it wherever the store is live.
+                new["floors"] = (new["floors"] or 1) if new.get("live") else 0
         left, lab = {str(number): doc for number, doc in docs.items()}, self.shop.lab
         while left:
             body, node = "", self.lot.choice(lab.nodes)

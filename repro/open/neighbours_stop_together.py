@@ -1,7 +1,8 @@
 """`age_ms` and `max_staleness` hold on nodes whose clocks go wrong while right clocks are in their reach (Q1, Q4, O37; bug 440).
 
 A host suspends its two guests, of five nodes. They are each other's nearest peer, since the other three are 30 ms away, or with
-`near` no further. Those go on taking writes. With `slow`, one node's clocks run at 2% instead. Needs root, gcc, nftables and iproute2.
+`near` no further. Those go on taking writes. With `four` there are only two others.
+With `slow`, one node's clocks run at 2% instead. Needs root, gcc, nftables and iproute2.
 """
 
 import sys
@@ -13,7 +14,7 @@ from lib.verdict import end
 
 enter()
 SLOW, PAUSE = "slow" in sys.argv, 8
-lab = Lab(3 if SLOW else 5, "400m", "-Dcutline.cores=2 -XX:TieredStopAtLevel=1")
+lab = Lab(3 if SLOW else 4 if "four" in sys.argv else 5, "400m", "-Dcutline.cores=2 -XX:TieredStopAtLevel=1")
 clocks = Clocks(lab)
 lab.found()
 lab.create("t", 1, {"k": "long"})
@@ -34,7 +35,7 @@ def write(until: float) -> None:
 
 def ask(node: int) -> None:
     asked = now()
-    status, reply = lab.sql(node, "SELECT max(k) FROM t", 15)
+    status, reply = lab.sql(node, "SELECT coalesce(max(k), 0) FROM t", 15)
     if status == 200 and reply["rows"][0][0] + 1 < len(acknowledged):
         hidden.append(asked - acknowledged[reply["rows"][0][0] + 1] - reply["cut"]["age_ms"] / 1000)
 
