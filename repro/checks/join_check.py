@@ -1,7 +1,7 @@
 """Holds random joins against SQLite at their cuts, beside unkind writes and faults (P1, Q21, Q25, N2, M8, B4).
 
 Panels are drawn from a grammar and then repeat with fresh values, so that nodes lay out, prepare and keep what they would
-for dashboards. They go over both ports, at new, old and named cuts. Needs root, as promise_check.py does.
+for dashboards. They go over both ports, at new, old and named cuts. Followers of the feed are judged too. Needs root, as promise_check.py does.
 """
 
 import argparse
@@ -14,6 +14,7 @@ import re
 import shutil
 import time
 from collections.abc import Callable
+from pathlib import Path
 from typing import Any
 
 from lib.promise_lab import Http, Lab, Pg, PgError, enter, now, say, spawn
@@ -87,7 +88,7 @@ def over_http(link: Http, dice: random.Random, text: str) -> Answer | str:
     query, params = fill(text, dice, binds=dice.random() < 0.6)
     request: dict[str, Any] = {"query": query, "params": params, "explain_cut": True}
     how = dice.choice(["new"] * 6 + ["latest", "old", "old", "named"])
-    recent = [a for a in answers[-400:] if now() - a.seconds < 15 and "named" not in a.how]
+    recent = [a for a in answers[-400:] if now() - a.seconds < 15 and not a.how.endswith(("named", "feed"))]
     recent = [a for a in recent if all((table in a.query) >= (table in query) for table in FIELDS)]
     if how == "latest":
         request["freshness"] = "latest"
@@ -122,6 +123,27 @@ def keep_asking(node: int) -> None:
             time.sleep(0.3)
         if dice.random() < 0.005:
             panels[dice.randrange(len(panels))] = panel(dice)
+
+
+def keep_following(table: str, path: str) -> None:
+    """Keeps a copy by the feed, and notes it as an answer whenever it is whole. Now and then it drops a page, or begins anew."""
+    dice, copy, position = random.Random(f"{args.seed}{path}"), dict[str, Any](), dict[str, str]()
+    digest = f"SELECT count(*), total(_id), total(_id % 97 * num), total(length(code)) FROM {table}"
+    while running:
+        began, node, size = now(), dice.choice(lab.nodes), dice.choice([1, 50, 3000, 10_000])
+        status, page = lab.call(node, "POST", path, position | {"size": size, "explain_cut": True}, 10)
+        if status == 200 and dice.random() < 0.9:
+            copy |= {change["_id"]: change.get("_source") for change in page["changes"]}
+            position, docs = {"after": page["position"]}, {int(id): doc for id, doc in copy.items() if doc is not None}
+            if page["whole"]:
+                weighed = sum(id % 97 * (doc.get("num") or 0) for id, doc in docs.items())
+                row = [len(docs), sum(docs), weighed, sum(len(doc.get("code") or "") for doc in docs.values())]
+                answers.append(Answer(now(), f"n{node}, feed", digest, [], page["cut"], [row]))
+        elif 400 <= status < 500 and status != 429 and (status, table) != (409, "stores") and not args.earlier:
+            failures.append((began, now(), node, f"{status} {page} for {path}"))
+        if status == 409 or dice.random() < 0.01:
+            copy, position = {}, {}
+        time.sleep(dice.random())
 
 
 def stop_for(victim: int, seconds: float, meanwhile: Callable[[], object] = lambda: None) -> None:
@@ -193,6 +215,7 @@ FAULTS: dict[str, Callable[[int], object]] = {
 insist("PUT", "/stores_3/_alias/stores")
 insist("POST", "/_refresh")
 threads = [spawn(keep_writing, *each) for each in (("sales", 120), ("stores", 12), ("people", 3))]
+threads += [spawn(keep_following, *each) for each in (("sales", "/sales/_changes/f"), ("stores", "/stores/_changes"))]
 threads += [spawn(keep_asking, node) for node in lab.nodes]
 time.sleep(args.calm / 2)
 name_a_cut()
@@ -214,7 +237,7 @@ for thread in threads:
 counts: collections.Counter[str] = collections.Counter()
 for node in lab.nodes:
     for line in str(lab.call(node, "GET", "/metrics")[1]).splitlines():
-        if re.match(r"cutline_(join|program)", line) and float(line.split()[-1]):
+        if re.match(r"cutline_(join|program|class)", line) and float(line.split()[-1]):
             counts[line.split()[0].removeprefix("cutline_")] += int(float(line.split()[-1]))
 say("since each node's start:", dict(counts))
 say(lab.call(0, "GET", "/_cat/projections?v")[1])
@@ -235,10 +258,16 @@ failed = [
     for t0, t1, node, why in failures
     if not any(node == victim and t0 <= to and t1 >= since for since, to, victim in victims)
 ]
+logs = "".join(Path(lab.dir, f"n{node}.log").read_text() for node in lab.nodes)
+crashes = collections.Counter(
+    re.findall(r"java\.lang\.(?:Assertion|\w*Index|Null|IllegalS|ClassCast).*\n\tat io.cutline.*", logs)
+)
+failed += [f"{count} times in a log: {crash}" for crash, count in crashes.items()]
 for kind, cases in (("WRONG", wrong), ("FAILED", failed)):
     for case in cases[:12]:
         print(kind, case[:1200])
 say(f"{sum(map(len, shop.history.values()))} writes, {len(answers)} answers, {len(judged)} of them judged")
+say(dict(collections.Counter(answer.how.partition(", ")[2] for answer in judged)))
 if wrong or failed:
-    end(f"BUG: {len(wrong)} answers were wrong, and {len(failed)} queries failed on sound nodes", 1)
+    end(f"BUG: {len(wrong)} answers were wrong, and {len(failed)} requests failed on sound nodes", 1)
 end("ok", 0)
