@@ -3,6 +3,49 @@
 The ids are those of [the list](../repro/promises.md). It had 69 promises at f5f98ea, and a second reading of the same documents added Q14 to Q16, M6, O19 to O21 and S8.
 The known issues that are named here are those of ba9da66c. The scripts are in `repro/`.
 
+## The checks after 5e5e9305
+
+A model that had written none of the product read the fixes that nobody had tried, and then each new mechanism as it landed. All ran on four cores, often beside a build or another run.
+
+### What was found
+
+| bug | commit | the guess | what happened | script |
+| --- | --- | --- | --- | --- |
+| [440](bugs/440-neighbours-stop-together.md) | 5e5e9305 | the judge excused `age_ms` whenever *some* clocks stopped, and a node asks only its quickest peer | Two suspended nodes hid 7.9 s of age. The first fix held among five nodes, and not among four | `neighbours_stop_together` |
+| 441 | 5e5e9305 | 369's fix spares a deleted snapshot's own folder, and not what it borrows | One hidden name destroyed it within its day | `stale_name_frees_what_a_deleted_snapshot_borrows` |
+| 442 | 56e3d604 | none: seed 4 of `join_check.py` | The scan for an `EXISTS` failed on a slab without blocks | |
+
+### What held
+
+| fix or mechanism | attempt |
+| --- | --- |
+| 366 | 300 random grants and revocations over 12 tables and 11 patterns. Each of the 178 that succeeded had its effect |
+| 370 | An only replica that had been given up, started or woken as its index was deleted, with the later replica wiped or down. Each adoption had its doubt. Neither node came in time to see the deletion under way |
+| 371 | One node's clocks at 2% of their speed |
+| 372 | `silence_passes_for_a_full_stop.py` |
+| 373 | `psql` with channel binding required, preferred and off |
+| 184 | 14 requests at a cut that fd08bf64 had named, with a shared alias that was then gone |
+| 246 | Eight kinds of difference from a stand-in for OpenSearch, in two runs. No writer ran |
+| 257, 356 | Plain, nested, late and array dates of fd08bf64, through `finish-upgrade` beside a kill, two generations of backups, a snapshot and its backup. All nodes had one JDK |
+| rows as bytes | `same_as_released.py rows`: 1,080 answers, in 13 types and four encodings |
+| prepared programs | `same_as_released.py changes` and `growth`: 2,576 answers. Also three users, a revocation, `now()` and a scalar subquery |
+| the feed | Followers in `join_check.py`. Also a deletion by query, a restart, and documents of 15 MB on a heap of 512 MB |
+
+### The changed tests, and the proofs
+
+| change | verdict |
+| --- | --- |
+| The judge skipped Q1 under any fault of several clocks | **Weaker than the fault model,** and it hid 440 |
+| The probe of late fields mapped all with `ignore_malformed` | **Weaker:** no late field went the default way under faults. Two of three do again |
+| A named cut may have no `age_ms`; `SessionPlansTest` | They follow the changelog. An age that is given is still judged |
+| `SecurityTest`, `earlier_build_opens_a_later_folder.py` | As strict |
+| `HungryTest` runs one case first | It asserts the same. But each case already waited until queries held no memory, so its 53200 is avoided and not explained. Alone, the row takes 26 s, so it is no race with the timeout |
+| `RegexMemoryTest` takes "not valid" for every pattern | It still shows that none is compiled, but no longer which are valid |
+| Tests changed for 410, 412, 370, zones and UTF-8 | As strict. Two showed a change for users that the changelog lacked |
+| A node that reaches nobody and is then rolled back | The proof holds |
+| A failed write cannot be ordered in cuts without clocks | It holds for a distant sender. For a near one it is a price, so it is a known issue |
+| No node can notice a stop that its quickest peer shares | No proof. It went back from the fault model to the known issues |
+
 ## The checks after 09c368c4
 
 A model that had written none of the product read each fix as it landed, guessed how it could fail, and staged the guess on real processes. All ran on six cores, often two at a time.

@@ -138,7 +138,8 @@ def keep_following(table: str, path: str) -> None:
             if page["whole"]:
                 weighed = sum(id % 97 * (doc.get("num") or 0) for id, doc in docs.items())
                 row = [len(docs), sum(docs), weighed, sum(len(doc.get("code") or "") for doc in docs.values())]
-                answers.append(Answer(now(), f"n{node}, feed", digest, [], page["cut"], [row]))
+                cut = page["cut"] | {"seq_no": {table: page["cut"]["seq_no"]}}
+                answers.append(Answer(now(), f"n{node}, feed", digest, [], cut, [row]))
         elif 400 <= status < 500 and status != 429 and (status, table) != (409, "stores") and not args.earlier:
             failures.append((began, now(), node, f"{status} {page} for {path}"))
         if status == 409 or dice.random() < 0.01:

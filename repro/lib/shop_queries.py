@@ -54,7 +54,7 @@ def panel(lot: random.Random) -> str:
         return ", ".join(dict.fromkeys(choice.strip() for choice in lot.sample(choices.split(";"), count)))
 
     def order(by: str) -> str:
-        return f"{by} {lot.choice(['DESC', 'DESC', 'ASC'])} NULLS {lot.choice(['FIRST', 'LAST'])}"
+        return f"{by} {lot.choice(['DESC NULLS FIRST', 'DESC NULLS LAST'] * 2 + ['NULLS LAST', 'NULLS FIRST'])}"
 
     key, stores, sales = some(KEYS), some(OF_STORES), some(OF_SALES)
     sums, groups = some(SUMS, lot.choice([1, 2, 2, 4])), some(GROUPS, lot.choice([1, 1, 2]))
