@@ -20,7 +20,6 @@ import java.util.function.Consumer;
  * @param members the member for each of those, in turn
  * @param others the rest of the readers
  * @param columns how it holds each field that the scan needs
- * @param askRanked is told of a field by whose sums only the largest keys are wanted, or of none if that is by their rows
  */
 public record ProjectedRows(
         Slabs.Held slabs,
@@ -29,7 +28,7 @@ public record ProjectedRows(
         List<ShardReader> others,
         Map<SharedField, Stored> columns,
         KeyIds ids,
-        Consumer<Optional<SharedField>> askRanked)
+        AidWishes wishes)
         implements AutoCloseable {
     /** Says what a scan wants of a projection. It is called once that has the readers' writes, and again if homes have moved meanwhile. Empty declines. */
     public interface Search {

@@ -120,7 +120,7 @@ final class Projection implements AutoCloseable {
 
     /** Empty if it has none of the readers' shards with these fields and at their numbers, or if it has been closed. */
     Optional<ProjectedRows> read(
-            List<ShardReader> readers, Set<SharedField> fields, ProjectedRows.Search search, WantedColumns wanted) {
+            List<ShardReader> readers, Set<SharedField> fields, ProjectedRows.Search search, AidWishes wanted) {
         Optional<Map<SharedField, Stored>> columns = columnsFor(readers, fields);
         if (columns.isEmpty()) {
             return Optional.empty();
@@ -153,7 +153,7 @@ final class Projection implements AutoCloseable {
         }
         List<Integer> theirs = Lists.transform(read, member -> member.number);
         return held.map(
-                found -> new ProjectedRows(found, sight, theirs, others, columns.get(), ids(), wanted::askRanked));
+                found -> new ProjectedRows(found, sight, theirs, others, columns.get(), ids(), wanted));
     }
 
     /** Members mostly share one list of columns, which it need look through only once. */

@@ -18,7 +18,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The columns that scans have asked of one projection, and how each is best held. Thread-safe. */
-final class WantedColumns {
+final class WantedColumns implements AidWishes {
     private static final int TICKS_REFUSED = 600;
 
     /** Other nodes are told of what was asked for within so many ticks. */
@@ -32,7 +32,9 @@ final class WantedColumns {
     private final Map<Optional<SharedField>, Long> ranked = new ConcurrentHashMap<>();
     private final Map<KeyTranslator, Long> linked = new ConcurrentHashMap<>();
 
-    /** Those that were too wide, each with the tick at which that was found. */
+    private final WantedSums summed = new WantedSums();
+
+/** Those that were too wide, each with the tick at which that was found. */
     private final Map<SharedField, Long> refused = new ConcurrentHashMap<>();
 
     /** Those whose dictionaries had no room. */
@@ -50,9 +52,14 @@ final class WantedColumns {
         note(linked, links, now);
     }
 
-    /** Says that a scan wants only the keys with the largest sums of a field or, without one, with the most rows. */
-    void askRanked(Optional<SharedField> field) {
-        note(ranked, List.of(field), cache.tick());
+    @Override
+ public void askSummed(Optional<SharedField> by, List<SharedField> fields) {
+ summed.ask(by, fields, cache.tick());
+}
+
+@Override
+ public void askRanked(Optional<SharedField> field) {
+note(ranked, List.of(field), cache.tick());
     }
 
     /** As {@link #ask}, for another node's scans. They count as too long ago to be told back. */
@@ -95,6 +102,7 @@ final class WantedColumns {
         uncoded.removeIf(column -> !column.equals(Stored.of(column.field())) || !read.containsKey(column.field()));
         filtered.values().removeIf(idle);
         ranked.values().removeIf(idle);
+ summed.forgetBefore(cache.tick() - Math.min(ticks, ProjectionDemand.TICKS_UNTIL_IDLE));
         linked.values().removeIf(idle);
         return read.values().removeIf(idle);
     }
@@ -131,8 +139,8 @@ final class WantedColumns {
         return new Aids(
                 filtered.keySet().stream().map(Stored::of).collect(Collectors.toSet()),
                 ranked.keySet().stream().map(field -> field.map(Stored::of)).collect(Collectors.toSet()),
-                linked.keySet().stream()
-                        .flatMap(learner -> learner.filledLink().stream())
+                summed.chosen(),
+ linked.keySet().stream().flatMap(learner -> learner.filledLink().stream())
                         .collect(Collectors.toSet()));
     }
 
@@ -145,7 +153,12 @@ final class WantedColumns {
         }
     }
 
-    void refuse(Stored column) {
+    /** Does without running sums for a while, and says whether it had wanted any. */
+ boolean refuseSums() {
+ return summed.refuseUntil(cache.tick() + TICKS_REFUSED);
+}
+
+ void refuse(Stored column) {
         refused.put(column.field(), cache.tick());
     }
 }

@@ -1,5 +1,6 @@
 package io.cutline.joinindex.scan;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import io.cutline.core.data.Column;
 import io.cutline.core.expr.SortKey;
 import io.cutline.core.knob.Knob;
@@ -160,7 +161,10 @@ final class IndexedJoin implements JoinScanner {
                             learnt.getFirst().learner(), query.fields().apply(key.column())));
                     return new SlabScan(query, projected, names, further, reading);
                 };
-                opened = Optional.of(new SlabMorsels(projected, query, scans, driving, numbers, from, reservation));
+                var open = new OpenJoin(projected, driving, numbers, from, reservation, new AtomicBoolean());
+                opened = Optional.of(query.amount() == SlabQuery.Amount.MEMBERS
+                        ? new MemberMorsels(open, query.output().size(), reading -> scans.apply(Optional.empty(), reading))
+                        : new SlabMorsels(open, query, scans));
             }
             return opened;
         } finally {
@@ -179,16 +183,17 @@ final class IndexedJoin implements JoinScanner {
         Sought.Care care =
                 places ? Sought.Care.PLACES : once || join.givesPlaces() ? Sought.Care.KEYS : Sought.Care.NONE;
         Sought sought = new Sought(homes, care, !drives, charge);
-        if (learnt.choice().isEmpty()) {
-            sought.addNumbers(join, learnt.numbers(), once ? 0 : from, to);
+        if (join.match() == IndexJoin.Match.MEMBER_ONCE) {
+ return learnt.choice().isPresent() ? Optional.empty() : Optional.of(sought.addHomesOf(join, learnt.numbers(), from, to));
+}
+ if (learnt.choice().isEmpty()) { sought.addNumbers(join, learnt.numbers(), once ? 0 : from, to);
         } else if (from > 0
                 || to == 0
                 || (join.givesPlaces() && !drives)
                 || !sought.addClasses(learnt.choice().get())) {
             return Optional.empty();
         }
-        boolean readsRows = drives && join.match() != IndexJoin.Match.MEMBER_ONCE;
-        return Optional.of(once ? sought.firstsFrom(from) : readsRows ? sought.sorted() : sought);
+        return Optional.of(once ? sought.firstsFrom(from) : drives ? sought.sorted() : sought);
     }
 
     /** Null if the projection does not hold some join's key by the ids that were learnt. */

@@ -1,5 +1,6 @@
 package io.cutline.joinindex.scan;
 
+import io.cutline.joinindex.slab.Wanted;
 import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
 import io.cutline.core.expr.SortKey;
@@ -30,33 +31,27 @@ final class SlabMorsels implements Morsels {
     /** Fewer rows do not repay another thread, nor another set of operators. */
     private static final Knob LEAST_ROWS = new Knob("slab_morsels.least_rows", 1 << 16, 64);
 
-    private static final int MOST_MORSELS = 32;
+    /** Fewer are totalled in no time without running sums. */
+ private static final Knob MANY_ROWS = new Knob("slab_morsels.many_rows", 1 << 15, 1);
+
+ private static final int MOST_MORSELS = 16;
 
     private final ProjectedRows projected;
     private final SlabQuery query;
     private final BiFunction<Optional<SortKey>, MemoryAccount, SlabScan> scans;
-    private final IndexJoin join;
-    private final List<LearntNumbers> numbers;
-    private final int fromPlace;
-    private final Reservation reservation;
+    private final OpenJoin open;
     private final List<List<SlabScan.Work>> morsels = new ArrayList<>();
-    private final AtomicBoolean closed = new AtomicBoolean();
 
-    SlabMorsels(
-            ProjectedRows projected,
-            SlabQuery query,
-            BiFunction<Optional<SortKey>, MemoryAccount, SlabScan> scans,
-            IndexJoin join,
-            List<LearntNumbers> numbers,
-            int fromPlace,
-            Reservation reservation) {
-        this.projected = projected;
+    private final AtomicBoolean askedForSums = new AtomicBoolean();
+
+/** About how many rows its members have. */
+    private long allRows;
+
+    SlabMorsels(OpenJoin open, SlabQuery query, BiFunction<Optional<SortKey>, MemoryAccount, SlabScan> scans) {
+        this.open = open;
         this.query = query;
         this.scans = scans;
-        this.join = join;
-        this.numbers = numbers;
-        this.fromPlace = fromPlace;
-        this.reservation = reservation;
+        projected = open.projected();
         // The largest slabs have the keys with most rows, which cannot be divided, so those begin first.
         divide(SlabScan.Work.of(projected).stream()
                 .sorted(Comparator.comparingInt(work -> -work.slab().runRows().size()))
@@ -67,24 +62,20 @@ final class SlabMorsels implements Morsels {
         long[] rows = all.stream()
                 .mapToLong(work -> work.wanted().rowsIn(work.slab()))
                 .toArray();
-        long target = Math.max(LEAST_ROWS.value(), Arrays.stream(rows).sum() / MOST_MORSELS);
+        allRows = Arrays.stream(rows).sum();
+ long target = Math.max(LEAST_ROWS.value(), allRows / MOST_MORSELS);
         long filled = target;
         for (int i = 0; i < rows.length; i++) {
             SlabScan.Work work = all.get(i);
-            int shares = (int) Math.max(1, rows[i] / target);
-            for (int share = 0; share < shares; share++) {
-                if (filled >= target) {
+            List<Wanted> shares = work.wanted().shares((int) Math.max(1, rows[i] / target));
+ for (Wanted share : shares) {
+if (filled >= target) {
                     morsels.add(new ArrayList<>());
                     filled = 0;
                 }
-                morsels.getLast()
-                        .add(
-                                shares == 1
-                                        ? work
-                                        : new SlabScan.Work(
-                                                work.slab(), work.wanted().share(share, shares)));
-                filled += rows[i] / shares;
-            }
+                morsels.getLast().add(new SlabScan.Work(work.slab(), share));
+ filled += rows[i] / shares.size();
+}
         }
     }
 
@@ -103,7 +94,8 @@ final class SlabMorsels implements Morsels {
 
     @Override
     public Optional<Totaller> totaller(Totaller.Request request, MemoryAccount memory) {
-        int by = request.groupBy().isPresent()
+        boolean byClasses = open.join().classes().isPresent();
+ int by = request.groupBy().isPresent()
                 ? query.tags().get(request.groupBy().getAsInt())
                 : SlabQuery.KEY;
         SlabTotaller.Grouping grouping = request.groupBy().isEmpty()
@@ -114,22 +106,23 @@ final class SlabMorsels implements Morsels {
         if (query.oneRowEach()
                 || by == SlabQuery.STORED
                 || (grouping == SlabTotaller.Grouping.KEY
-                        && !(join.givesPlaces() && join.classes().isPresent()))
+                        && !(open.join().givesPlaces() && byClasses))
                 || request.summed().stream().anyMatch(column -> query.tags().get(column) != SlabQuery.STORED)) {
             return Optional.empty();
         }
         List<Stored> summed = request.summed().stream()
                 .map(column -> projected.columns().get(query.output().get(column)))
                 .toList();
-        return Optional.of(new SlabTotaller(
-                scans.apply(Optional.empty(), memory), morsels, projected, summed, grouping, by, memory));
+        var totaller = new SlabTotaller(scans.apply(Optional.empty(), memory), morsels, projected, summed, grouping, by, memory);
+        if (byClasses && allRows >= MANY_ROWS.value() && !askedForSums.getAndSet(true)) {
+            totaller.askForSums();
+        }
+        return Optional.of(totaller);
     }
 
     @Override
     public long mark(int morsel, AtomicLongArray places, MemoryAccount memory) {
-        SlabScan scan = scans.apply(Optional.empty(), memory);
-        morsels.get(morsel).forEach(work -> scan.leaveOutMatched(work).markLeftOut(places));
-        return scan.visited();
+        throw new IllegalStateException("the join does not give each member once");
     }
 
     /** Whether the output has the sort's column as it is stored, and its codes are in its order. */
@@ -146,61 +139,16 @@ final class SlabMorsels implements Morsels {
 
     @Override
     public Vector spell(int[] places) {
-        long[] sorted = IntStream.range(0, places.length)
-                .mapToLong(i -> (long) places[i] << Integer.SIZE | i)
-                .sorted()
-                .toArray();
-        int[] ids = new int[places.length];
-        Speller speller = new Speller(sorted, ids);
-        for (int set = 0; set < numbers.size(); set++) {
-            speller.read(join.sets().get(set), numbers.get(set));
-        }
-        return projected.ids().values(ids);
-    }
-
-    /** Passes through the sets in turn, and opens those that have one of the places. */
-    private static final class Speller {
-        /** Each place, and then where its id goes. */
-        private final long[] wanted;
-
-        private final int[] ids;
-        private int next;
-        private int place;
-
-        Speller(long[] wanted, int[] ids) {
-            this.wanted = wanted;
-            this.ids = ids;
-        }
-
-        private boolean wantsBelow(int end) {
-            return next < wanted.length && wanted[next] >>> Integer.SIZE < end;
-        }
-
-        void read(NumberSet set, LearntNumbers learnt) {
-            int end = place + set.size();
-            if (wantsBelow(end)) {
-                set.forEach((block, keys, _) -> {
-                    for (; wantsBelow(place + Long.bitCount(keys)); next++) {
-                        long key = Long.expand(1L << ((wanted[next] >>> Integer.SIZE) - place), keys);
-                        ids[(int) wanted[next]] = learnt.id(block << 6 | Long.numberOfTrailingZeros(key));
-                    }
-                    place += Long.bitCount(keys);
-                });
-            }
-            place = end;
-        }
-    }
+ return open.spell(places);
+}
 
     @Override
     public Repeats repeats() {
-        return projected.slabs().sought().repeats(fromPlace);
+        return projected.slabs().sought().repeats(open.from());
     }
 
     @Override
     public void close() {
-        if (closed.compareAndSet(false, true)) {
-            projected.close();
-            reservation.close();
-        }
+        open.close();
     }
 }

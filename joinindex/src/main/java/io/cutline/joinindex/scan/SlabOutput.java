@@ -45,17 +45,6 @@ final class SlabOutput {
         return give(source, rows, handles, query.oneRowEach() ? source.wanted.keepFirsts(rows, handles, count) : count);
     }
 
-    /** For an output that has only the tags of the first join. */
-    boolean addMembers(SlabRows source, int[] handles) {
-        for (int from = 0; from < handles.length; from += Scan.RUN_ROWS) {
-            int[] some = Arrays.copyOfRange(handles, from, Math.min(handles.length, from + Scan.RUN_ROWS));
-            if (!give(source, new int[some.length], some, some.length)) {
-                return false;
-            }
-        }
-        return true;
-    }
-
     private boolean give(SlabRows source, int[] rows, int[] handles, int count) {
         if (firstTags != null) {
             source.wanted.readTags(handles, count, query.givesPlaces(), firstTags);

@@ -1,5 +1,6 @@
 package io.cutline.joinindex.scan;
 
+import io.cutline.joinindex.slab.SectionTotals;
 import io.cutline.core.cpu.Effort;
 import io.cutline.core.expr.SortKey;
 import io.cutline.core.memory.MemoryAccount;
@@ -136,13 +137,9 @@ final class SlabScan {
     }
 
     private boolean give(Work work, SlabOutput output) {
-        return switch (query.amount()) {
-            case ALL_ROWS -> find(work, detail(), output::add);
-            case ONE_ROW_EACH -> find(new Work(work.slab, work.wanted.fresh()), Probe.Detail.ANY_ROW, output::add);
-            case MEMBERS ->
-                output.addMembers(
-                        runOf(work.slab, work.wanted), leaveOutMatched(work).leftOut());
-        };
+        return query.oneRowEach()
+                ? find(new Work(work.slab, work.wanted.fresh()), Probe.Detail.ANY_ROW, output::add)
+                : find(work, detail(), output::add);
     }
 
     /** Gives the rows that pass the conditions and the further joins. Stops, and gives false, once {@code out} has. */
@@ -150,6 +147,33 @@ final class SlabScan {
         Matches joined = further.into(out);
         SlabRows run = runOf(work.slab, work.wanted);
         return tail(work.slab, work.wanted, joined) && (!bind(run, true) || findInRun(run, detail, joined));
+    }
+
+    /** As {@link #find}, for the tail alone. There are no further joins. */
+    boolean findInTail(Work work, Matches out) {
+        return tail(work.slab, work.wanted, out);
+    }
+
+    /** The same for the run alone, and only its members' codes. */
+    boolean findInRun(SlabView slab, Wanted wanted, Matches out) {
+        SlabRows run = runOf(slab, wanted);
+        return !bind(run, true) || findInRun(run, Probe.Detail.CODES, out);
+    }
+
+    /** Whether it gives just the rows within {@link #range}, or all if that is empty. */
+    boolean isByRangeAlone() {
+        return passingNames == null
+                && residue == null
+                && further.isEmpty()
+                && query.conditions().size() == (range().isPresent() ? 1 : 0);
+    }
+
+    /** Of its first condition, if that is one range of codes. */
+    Optional<SectionTotals.Range> range() {
+        return query.conditions().stream()
+                .findFirst()
+                .filter(condition -> !isNegated(condition))
+                .map(condition -> rangeOf(condition, projected.columns().get(condition.field())));
     }
 
     private boolean findInRun(SlabRows run, Probe.Detail detail, Matches joined) {
@@ -168,7 +192,7 @@ final class SlabScan {
 
     /** The same members, of which those that have a matching row are left out. */
     Wanted leaveOutMatched(Work work) {
-        Wanted wanted = work.wanted.union();
+        Wanted wanted = work.wanted.fresh();
         Matches joined = further.into((_, rows, handles, count) -> {
             wanted.keepFirsts(rows, handles, count);
             return true;
@@ -182,7 +206,7 @@ final class SlabScan {
                 findInRun(run, Probe.Detail.UNTIL_KEPT, joined);
             }
         }
-        return work.wanted.lessThoseOf(wanted);
+        return wanted;
     }
 
     /** For a scan that gives all rows. */
@@ -217,14 +241,24 @@ final class SlabScan {
 
     /** Null if the condition must be tested row by row. */
     private static MaskTest maskTest(CodeCondition condition, SlabView slab, Stored column) {
-        if (condition instanceof InRanges(var _, long[] lows, long[] highs) && lows.length == 1) {
-            return slab.between(column, lows[0], highs[0], false);
+        SectionTotals.Range range = rangeOf(condition, column);
+        return range == null ? null : slab.between(column, range.low(), range.high(), isNegated(condition));
+    }
+
+    /** The codes that it passes or, if it is negated, those that it fails. Null unless they are one range. */
+    private static SectionTotals.Range rangeOf(CodeCondition condition, Stored column) {
+        if (condition instanceof InRanges(var _, long[] lows, long[] highs) && lows.length == 1 && !column.isText()) {
+            return new SectionTotals.Range(column, lows[0], highs[0]);
         }
-        if (condition instanceof InList list && list.values().size() == 1) {
+        if (condition instanceof InList list && list.values().size() == 1 && !column.isText()) {
             long[] codes = list.values().in(column.dictionary()).codes();
-            return codes.length == 1 ? slab.between(column, codes[0], codes[0], list.negated()) : null;
+            return codes.length == 1 ? new SectionTotals.Range(column, codes[0], codes[0]) : null;
         }
         return null;
+    }
+
+    private static boolean isNegated(CodeCondition condition) {
+        return condition instanceof InList list && list.negated();
     }
 
     private int keepNamed(Rows source, int[] rows, int count) {

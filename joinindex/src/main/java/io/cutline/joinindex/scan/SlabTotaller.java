@@ -1,5 +1,6 @@
 package io.cutline.joinindex.scan;
 
+import io.cutline.joinindex.slab.SectionTotals;
 import io.cutline.core.data.Batch;
 import io.cutline.core.data.CodedText;
 import io.cutline.core.data.ObjectVector;
@@ -48,6 +49,17 @@ final class SlabTotaller implements Totaller, SlabScan.Matches {
     private final int join;
     private final boolean byMember;
     private final int[] groups = new int[Scan.RUN_ROWS];
+    private final Optional<SectionTotals.Range> range;
+
+    /** Null unless running sums can serve it. */
+    private final SectionTotals sections;
+
+    /** The rows that those have counted, and that are not wanted. */
+    private final Tally surplus;
+
+    /** The one that rows are being added to. */
+    private Tally into;
+
     private Wanted.Ranks ranks;
 
     /** @param join the one by whose tags it groups, if it does */
@@ -68,6 +80,12 @@ final class SlabTotaller implements Totaller, SlabScan.Matches {
         tally = new Tally(summed, memory);
         columns = summed.size();
         byMember = grouping == Grouping.PLACE || grouping == Grouping.KEY;
+        surplus = new Tally(summed, memory);
+        into = tally;
+        range = scan.range();
+        sections = !byMember && scan.isByRangeAlone()
+                ? new SectionTotals(projected.sight(), summed, grouping == Grouping.TAG, tally, surplus)
+                : null;
         tally.makeRoom(1);
     }
 
@@ -78,15 +96,38 @@ final class SlabTotaller implements Totaller, SlabScan.Matches {
             for (SlabScan.Work work : morsels.get(morsel)) {
                 if (byMember) {
                     totalMembers(work, totals);
-                } else if (!scan.find(work, Probe.Detail.CODES, this)) {
+                } else if (!totalTags(work)) {
                     return Optional.empty();
                 }
             }
-        } catch (ArithmeticException _) {
+ tally.subtract(surplus);
+} catch (ArithmeticException _) {
             return Optional.empty();
         }
         totals.drain(group -> group + TagTable.NO_TAG);
         return Optional.of(totals.build());
+    }
+
+    /** Says that running sums would serve it, if they would. */
+    void askForSums() {
+        if (sections != null) {
+            projected.wishes().askSummed(range.map(within -> within.column().field()), summed.stream().map(Stored::field).toList());
+        }
+    }
+
+    /** False if the groups are too many. */
+    private boolean totalTags(SlabScan.Work work) {
+        SectionTotals.Remainder left = sections == null
+                ? null
+                : sections.total(work.slab(), work.wanted(), range, MOST_TAGS).orElse(null);
+        if (left == null) {
+            return scan.find(work, Probe.Detail.CODES, this);
+        }
+        boolean fit = scan.findInTail(work, this) && scan.findInRun(work.slab(), left.rest(), this);
+        into = surplus;
+        fit = fit && scan.findInRun(work.slab(), left.surplus(), this);
+        into = tally;
+        return fit;
     }
 
     private void totalMembers(SlabScan.Work work, Totals totals) {
@@ -94,7 +135,7 @@ final class SlabTotaller implements Totaller, SlabScan.Matches {
         if (totals.above >= 0 && !scan.hasFurtherJoins()) {
             Optional<Stored> ranked = summed.stream().findFirst();
             if (ranks == null) {
-                projected.askRanked().accept(ranked.map(Stored::field));
+                projected.wishes().askRanked(ranked.map(Stored::field));
             }
             wanted = wanted.above(totals.above, ranked, work.slab());
         }
@@ -111,14 +152,14 @@ final class SlabTotaller implements Totaller, SlabScan.Matches {
 
     @Override
     public long visited() {
-        return scan.visited();
+        return scan.visited() + (sections == null ? 0 : sections.visited());
     }
 
     @Override
     public boolean accept(SlabRows source, int[] rows, int[] handles, int count) {
         boolean fit = findGroups(source, handles, count);
         if (fit) {
-            tally.addRows(source.rows, rows, groups, count);
+            into.addRows(source.rows, rows, groups, count);
         }
         return fit;
     }
@@ -130,7 +171,7 @@ final class SlabTotaller implements Totaller, SlabScan.Matches {
                 : (words, masks, handles, count) -> {
                     boolean fit = findGroups(run, handles, count);
                     if (fit) {
-                        tally.addMasks(run.slab, words, masks, groups, count);
+                        into.addMasks(run.slab, words, masks, groups, count);
                     }
                     return fit;
                 };
@@ -153,7 +194,7 @@ final class SlabTotaller implements Totaller, SlabScan.Matches {
             if (bits >= MOST_TAGS) {
                 return false;
             }
-            tally.makeRoom(bits + 1);
+            into.makeRoom(bits + 1);
         }
         return true;
     }

@@ -1,12 +1,16 @@
 package io.cutline.joinindex.slab;
 
+import io.cutline.core.knob.Knob;
 import java.util.Arrays;
 import org.apache.lucene.internal.hppc.IntArrayList;
 import org.apache.lucene.util.ArrayUtil;
 
 /** The classes of one slab's slots. A <i>cell</i> is a stretch of slots of one class. Its {@link Listing} says who may change it. */
 final class Cells {
-    /** The slots that stand for a member. */
+    /** Fewer rows are as soon read. */
+ private static final Knob LEAST_ROWS_OF_SECTION = new Knob("cells.least_rows_of_section", 96, 1);
+
+/** The slots that stand for a member. */
     final GrowingBits listed = new GrowingBits();
 
     /** Those of them that have no rows of their own, so that the rows must be sought at their key's home. */
@@ -85,6 +89,20 @@ final class Cells {
     int classOf(int slot) {
         int found = Arrays.binarySearch(starts, 0, count, slot);
         return classes[found >= 0 ? found : ~found - 1];
+    }
+
+    /** For each cell that has enough of a run's rows to repay {@link RunningSums}, its first slot and then the one after its last. */
+    int[] sectionsOf(Run run) {
+        IntArrayList sections = new IntArrayList();
+        int least = LEAST_ROWS_OF_SECTION.value();
+        for (int cell = 0, first = run.startOf(starts[0]); cell < count; cell++) {
+            int end = run.startOf(starts[cell + 1]);
+            if (end - first >= least) {
+                sections.add(starts[cell], starts[cell + 1]);
+            }
+            first = end;
+        }
+        return sections.toArray();
     }
 
     boolean hasAnyOf(GrowingBits wanted) {

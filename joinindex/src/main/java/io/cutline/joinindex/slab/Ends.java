@@ -84,6 +84,23 @@ final class Ends {
         }
     }
 
+    /** Takes the rows of one word, as in a {@link MaskTest}. */
+    interface Words {
+        void accept(int word, long rows);
+    }
+
+    /** Gives those of the rows from one up to another that had ended for a reader. */
+    void forEachEnded(int from, int to, Sight sight, Words out) {
+        long[] bits = words;
+        for (int word = from >>> 6, end = Math.min(bits.length / 2, (to + 63) >>> 6); word < end; word++) {
+            long ended = (long) WORD.getAcquire(bits, 2 * word);
+            if (ended != 0) {
+                ended &= ~endedAfter(sight, (long) WORD.getAcquire(bits, 2 * word + 1));
+                out.accept(word, ended & BitRanges.within(word, from, to));
+            }
+        }
+    }
+
     boolean isVisible(int row, Sight sight) {
         long[] bits = words;
         int word = 2 * (row >>> 6);

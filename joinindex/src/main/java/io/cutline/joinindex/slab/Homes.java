@@ -298,8 +298,12 @@ public final class Homes {
 
     /** How many of a slab's slots are out of order. */
     int wear(int slab) {
-        Listing own = listing;
-        return own == null || slab >= ordered ? 0 : own.cells(slab).wear;
+        return cells(slab).map(cells -> cells.wear).orElse(0);
+    }
+
+    /** Empty unless the slab's slots have classes. */
+    Optional<Cells> cells(int slab) {
+        return listing().filter(_ -> slab < ordered).map(own -> own.cells(slab));
     }
 
     /** Whether so many keys lie far from where this order has them that they are better laid out afresh. */

@@ -1,5 +1,7 @@
 package io.cutline.joinindex.slab;
 
+import java.util.stream.Stream;
+import java.util.List;
 import io.cutline.core.memory.ChildPool;
 import io.cutline.shard.column.Codes;
 import java.lang.foreign.MemorySegment;
@@ -14,6 +16,9 @@ import java.util.concurrent.ConcurrentHashMap;
  */
 final class Run {
     private static final int ROWS_AT_ONCE = 1024;
+
+/** Sums leave one part in this many of the pool for rewriting slabs. Beyond that they are empty until the next run. */
+ private static final int SPARE_SHARE = 8;
 
     /** Each row's home by a {@link Link}, plus one. 0 says nothing, since a key may get its home later. */
     record LinkedHomes(BitFields homes, NativeMemory memory) {}
@@ -34,6 +39,7 @@ final class Run {
     private final NativeMemory memory;
     private final Map<Stored, Planes> planes = new ConcurrentHashMap<>();
     private final Map<Optional<Stored>, Ceilings> ceilings = new ConcurrentHashMap<>();
+    private final Map<Aids.Summed, RunningSums> sums = new ConcurrentHashMap<>();
     private final Map<Link, LinkedHomes> links = new ConcurrentHashMap<>();
 
     Run(Table table, MemorySegment directory, MemorySegment firsts, NativeMemory memory) {
@@ -154,15 +160,33 @@ final class Run {
         return homes != null && homes.memory().tryRetain() ? homes : null;
     }
 
+    /** Null unless it has them for all these columns. Otherwise the caller closes their memory. */
+    RunningSums retainSums(Optional<Stored> by, List<Stored> columns) {
+        for (Map.Entry<Aids.Summed, RunningSums> own : sums.entrySet()) {
+            if (own.getKey().by().equals(by) && own.getKey().columns().containsAll(columns) && own.getValue().memory.tryRetain()) {
+                return own.getValue();
+            }
+        }
+        return null;
+    }
+
+    private boolean lacks(Aids.Summed summed) {
+        return !sums.containsKey(summed) && Stream.concat(summed.by().stream(), summed.columns().stream()).allMatch(column -> table.codes(column) != null);
+    }
+
     boolean has(Aids aids) {
         return aids.filtered().stream().allMatch(column -> table.codes(column) == null || planes.containsKey(column))
                 && aids.links().stream().allMatch(link -> table.codes(link.column()) == null || links.containsKey(link))
                 && aids.ranked().stream().noneMatch(this::lacksCeilings)
-                && aids.links().containsAll(links.keySet());
+                && aids.summed().stream().noneMatch(this::lacks) && aids.summed().containsAll(sums.keySet()) && aids.links().containsAll(links.keySet());
     }
 
-    /** Makes the aids that it lacks, and frees the links that are not among them. The caller has retained its memory. */
-    void add(Aids aids, ChildPool pool, Runnable checkpoint) {
+    /**
+ * Makes the aids that it lacks, and frees the links and sums that are not among them. The caller has retained its memory.
+ *
+ * @param cells of its slots. Null if it is to have no sums
+ */
+ void add(Aids aids, Cells cells, ChildPool pool, Runnable checkpoint) {
 
         for (Stored column : aids.filtered()) {
             if (table.codes(column) != null && !planes.containsKey(column)) {
@@ -180,6 +204,20 @@ final class Run {
             }
         }
         links.keySet().stream().filter(link -> !aids.links().contains(link)).forEach(this::drop);
+        for (Aids.Summed summed : aids.summed()) {
+            if (lacks(summed)) {
+                boolean hasRoom = pool.usedBytes() < pool.allowanceBytes() - pool.allowanceBytes() / SPARE_SHARE;
+ sums.put(summed, RunningSums.of(this, summed, hasRoom ? cells.sectionsOf(this) : new int[0], pool, checkpoint));
+            }
+        }
+        sums.keySet().stream().filter(summed -> !aids.summed().contains(summed)).forEach(this::drop);
+    }
+
+    private void drop(Aids.Summed summed) {
+        RunningSums dropped = sums.remove(summed);
+        if (dropped != null) {
+            dropped.memory.close();
+        }
     }
 
     private LinkedHomes follow(Link link, ChildPool pool, Runnable checkpoint) {
@@ -223,20 +261,25 @@ final class Run {
         }
     }
 
-    void dropLinks() {
+    void dropSums() {
+ sums.keySet().forEach(this::drop);
+}
+
+/** Frees the aids that have memory of their own. */
+ void dropAids() {
+ dropSums();
         links.keySet().forEach(this::drop);
     }
 
     long bytes() {
-        return memory.bytes()
-                + links.values().stream()
+        return memory.bytes() + sums.values().stream().mapToLong(own -> own.memory.bytes()).sum() + links.values().stream()
                         .mapToLong(homes -> homes.memory().bytes())
                         .sum();
     }
 
     /** Its slab calls this once. Scans that have retained its memory read on. */
     void release() {
-        dropLinks();
-        memory.close();
+        dropAids();
+ memory.close();
     }
 }

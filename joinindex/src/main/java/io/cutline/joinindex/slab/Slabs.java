@@ -301,7 +301,7 @@ public final class Slabs implements AutoCloseable {
             cache.takeBack(heapBytes);
         }
         try {
-            tryAdd(rewrite.aids(), run, rewrite.checkpoint());
+            tryAdd(rewrite.aids(), run, relayout == null ? homes.cells(number) : Optional.of(relayout.cells()), rewrite.checkpoint());
         } catch (RuntimeException | Error e) {
             run.release();
             throw e;
@@ -486,34 +486,42 @@ public final class Slabs implements AutoCloseable {
     }
 
     public boolean have(Aids aids) {
-        return written().allMatch(slab -> slab.run().has(aids));
+        return IntStream.range(0, count()).allMatch(slab -> slabs.get(slab) == null || slabs.get(slab).run().has(possible(aids, homes.cells(slab))));
     }
 
-    /** Gives a slab's run these aids and no other links. False if there is no room for them. */
+    private static Aids possible(Aids aids, Optional<Cells> cells) {
+        return cells.isPresent() ? aids : aids.withoutSums();
+    }
+
+    /** Gives a slab's run these aids and no other links or sums. False if there is no room for them. */
     public boolean tryAdd(Aids aids, int slab, Runnable checkpoint) {
         Run run = slabs.get(slab).run();
-        if (run.has(aids) || !run.memory().tryRetain()) {
+        if (run.has(possible(aids, homes.cells(slab))) || !run.memory().tryRetain()) {
             return true;
         }
         try (NativeMemory _ = run.memory()) {
-            return tryAdd(aids, run, checkpoint);
+            return tryAdd(aids, run, homes.cells(slab), checkpoint);
         } finally {
             if (closed) {
-                run.dropLinks();
+                run.dropAids();
             }
         }
     }
 
-    private boolean tryAdd(Aids aids, Run run, Runnable checkpoint) {
-        try {
-            run.add(aids, pool, checkpoint);
+    private boolean tryAdd(Aids aids, Run run, Optional<Cells> cells, Runnable checkpoint) {
+ try {
+ run.add(possible(aids, cells), cells.orElse(null), pool, checkpoint);
             return true;
         } catch (NoRoomException _) {
             return false;
         }
     }
 
-    /** What the writes since the runs take of the heap. */
+    public void dropSums() {
+ written().forEach(slab -> slab.run().dropSums());
+}
+
+/** What the writes since the runs take of the heap. */
     public long followedBytes() {
         return written().mapToLong(Slab::heapBytes).sum();
     }

@@ -31,6 +31,7 @@ public final class Sought {
     private final LongConsumer charge;
     private final Wanted[] bySlab;
     private long unchargedBytes;
+ private MemberHomes memberHomes;
 
     // The members whose homes are yet to be looked up.
     private final int[] ids = new int[MEMBERS_AT_ONCE];
@@ -69,14 +70,49 @@ public final class Sought {
      * @param learnt for each set, and knows all its extent
      */
     public Sought addNumbers(IndexJoin join, List<LearntNumbers> learnt, int from, int to) {
-        List<NumberSet> sets = join.sets();
-        Opener opener = new Opener(from, to);
-        for (int i = 0, place = 0; i < sets.size(); place += sets.get(i++).size()) {
-            if (Math.max(place, from) < Math.min(place + sets.get(i).size(), to)) {
-                opener.open(sets.get(i), learnt.get(i).ids(), join.codeBases()[i], place);
-            }
-        }
+        Opener opener = new Opener();
+ forEachWord(join, learnt, from, to, opener);
+ opener.lookUpWords();
+return finish();
+    }
+
+    /** As {@link #addNumbers}, for a scan that asks only which members have rows. */
+    public Sought addHomesOf(IndexJoin join, List<LearntNumbers> learnt, int from, int to) {
+        memberHomes = new MemberHomes(homes, charge);
+        forEachWord(join, learnt, from, to, (idOfNumber, block, keys, _, _) -> memberHomes.add(idOfNumber, block << 6, keys));
+        memberHomes.seek(this);
         return finish();
+    }
+
+    /** Only after {@link #addHomesOf}. */
+    public MemberHomes memberHomes() {
+        return memberHomes;
+    }
+
+    /** Takes some members of one word of a set, with one tag by code and consecutive places. */
+    private interface Words {
+        void add(int[] idOfNumber, int block, long keys, int code, int firstPlace);
+    }
+
+    private static void forEachWord(IndexJoin join, List<LearntNumbers> learnt, int from, int to, Words out) {
+        int[] place = {0};
+        for (int i = 0; i < join.sets().size(); i++) {
+            NumberSet set = join.sets().get(i);
+            int end = place[0] + set.size();
+            int[] idOfNumber = learnt.get(i).ids();
+            int codeBase = join.codeBases()[i];
+            if (Math.max(place[0], from) < Math.min(end, to)) {
+                set.forEach((block, keys, code) -> {
+                    int first = place[0];
+                    place[0] += Long.bitCount(keys);
+                    long some = first >= from && place[0] <= to ? keys : lowest(keys, to - first) & ~lowest(keys, from - first);
+                    if (some != 0) {
+                        out.add(idOfNumber, block, some, codeBase + code, Math.max(first, from));
+                    }
+                });
+            }
+            place[0] = end;
+        }
     }
 
     /** Adds the members of some classes, which have no places. False if the keys are not listed by those. */
@@ -89,53 +125,29 @@ public final class Sought {
     }
 
     /** Reads sets a word at a time. Numbers that are neighbours mostly have homes that are, so their bits are only shifted. */
-    private final class Opener implements NumberSet.Sink, AddressTable.Stretches {
-        private final int from;
-        private final int to;
-        private int[] idOfNumber;
-        private int codeBase;
-        private int place;
+    private final class Opener implements Words, AddressTable.Stretches {
+ private int[] idOfNumber;
 
-        // The words that are yet to be looked up. Their codes and first places are where those of single members would
+// The words that are yet to be looked up. Their codes and first places are where those of single members would
         // be.
         private final int[] blocks = new int[WORDS_AT_ONCE];
         private final long[] words = new long[WORDS_AT_ONCE];
         private int count;
         private int current;
 
-        Opener(int from, int to) {
-            this.from = from;
-            this.to = to;
-        }
-
-        void open(NumberSet set, int[] ids, int firstCode, int firstPlace) {
-            idOfNumber = ids;
-            codeBase = firstCode;
-            place = firstPlace;
-            set.forEach(this);
-            lookUpWords();
-        }
-
         @Override
-        public void add(int block, long keys, int code) {
-            int first = place;
-            long some = keys;
-            place += Long.bitCount(keys);
-            if (first < from || place > to) {
-                some = lowest(keys, to - first) & ~lowest(keys, from - first);
-                first = Math.max(first, from);
+        public void add(int[] ofSet, int block, long keys, int code, int firstPlace) {
+            if (count == WORDS_AT_ONCE || ofSet != idOfNumber) {
+                lookUpWords();
+                idOfNumber = ofSet;
             }
             blocks[count] = block;
-            words[count] = some;
-            codes[count] = codeBase + code;
-            places[count] = first;
-            count += some == 0 ? 0 : 1;
-            if (count == WORDS_AT_ONCE) {
-                lookUpWords();
-            }
+            words[count] = keys;
+            codes[count] = code;
+            places[count++] = firstPlace;
         }
 
-        private void lookUpWords() {
+        void lookUpWords() {
             // Each word's first, in loops of their own where the cache misses overlap.
             for (int i = 0; i < count; i++) {
                 ids[i] = idOfNumber[blocks[i] << 6 | Long.numberOfTrailingZeros(words[i])];

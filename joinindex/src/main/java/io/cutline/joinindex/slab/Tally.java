@@ -83,6 +83,27 @@ public final class Tally {
         }
     }
 
+    /** Adds the rows of a section's strides from one up to another. */
+    void addStrides(int group, RunningSums sums, int section, int from, int to) {
+        used[group >>> 6] |= 1L << group;
+        cells[stride * group] += sums.rowsBefore(section, to) - sums.rowsBefore(section, from);
+        for (int column = 0; column < columns.size(); column++) {
+            int at = sumAt(group, column);
+            cells[at] = Math.addExact(cells[at], sums.sum(columns.get(column), from, to));
+            cells[at + 1] += sums.nulls(columns.get(column), from, to);
+        }
+    }
+
+    /** Takes away the rows of another, which it has all been given, and empties that. */
+    public void subtract(Tally other) {
+        other.drain(group -> {
+            for (int cell = stride * group; cell < stride * (group + 1); cell++) {
+                cells[cell] = Math.subtractExact(cells[cell], other.cells[cell]);
+            }
+            used[group >>> 6] &= ~(rows(group) == 0 ? 1L << group : 0);
+        });
+    }
+
     /** Adds one group to another, and empties it. */
     void merge(int group, int into) {
         if ((used[group >>> 6] >>> group & 1) != 0) {

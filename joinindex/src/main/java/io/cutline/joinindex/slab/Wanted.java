@@ -1,5 +1,7 @@
 package io.cutline.joinindex.slab;
 
+import java.util.ArrayList;
+import java.util.List;
 import io.cutline.shard.join.NoRoomException;
 import java.util.Arrays;
 import java.util.Optional;
@@ -14,7 +16,7 @@ public final class Wanted {
     private static final int BYTES_PER_ENTRY = 20;
 
     private static final int MOST_ENTRIES = 1 << 25;
-    private static final int FEW_DESCENTS = 8;
+    private static final int FEW_STRAYS_SHARE = 4;
     private static final int BLOCKS_PER_DENSE_ENTRY = 16;
 
     int[] blocks = {};
@@ -30,7 +32,10 @@ public final class Wanted {
 
     private final boolean keepsPlaces;
 
-    /** Every entry's block is below this. */
+    /** So many of the first entries are in the order of their blocks. */
+ private int inOrder;
+
+/** Every entry's block is below this. */
     private int blockLimit;
 
     /** By block, its last entry plus one. Null unless entries are dense, and can be merged. */
@@ -48,9 +53,10 @@ public final class Wanted {
             slots[last] |= some;
             return 0;
         }
-        int bytes = count == blocks.length ? grow() : 0;
-        blocks[count] = block;
-        slots[count] = some;
+        int bytes = count == blocks.length ? resize(2 * count + 16) : 0;
+        inOrder += inOrder == count && block + 1 >= blockLimit ? 1 : 0;
+ blocks[count] = block;
+ slots[count] = some;
         codes[count] = code;
         firstPlaces[count++] = firstPlace;
         blockLimit = Math.max(blockLimit, block + 1);
@@ -60,11 +66,12 @@ public final class Wanted {
         return bytes;
     }
 
-    private int grow() {
+    private int resize(int wanted) {
+ int before = blocks.length;
         if (count >= MOST_ENTRIES) {
             throw new NoRoomException();
         }
-        int length = Math.min(MOST_ENTRIES, 2 * count + 8);
+        int length = Math.min(MOST_ENTRIES, wanted);
         blocks = Arrays.copyOf(blocks, length);
         slots = Arrays.copyOf(slots, length);
         codes = Arrays.copyOf(codes, length);
@@ -76,7 +83,7 @@ public final class Wanted {
                 lastOfBlock[blocks[entry]] = entry + 1;
             }
         }
-        return BYTES_PER_ENTRY * (length - count);
+        return BYTES_PER_ENTRY * (length - before);
     }
 
     /**
@@ -86,13 +93,10 @@ public final class Wanted {
      */
     void sort(boolean always) {
         lastOfBlock = null;
-        int descents = 0;
-        for (int entry = 1; entry < count; entry++) {
-            descents += (blocks[entry] - blocks[entry - 1]) >>> 31;
-        }
         boolean dense = count >= blockLimit / BLOCKS_PER_DENSE_ENTRY;
-        if (descents > 0 && (always || (dense && descents >= FEW_DESCENTS))) {
-            reorder(dense ? positionsByCounting() : positionsBySorting());
+        if (inOrder < count && (always || dense)) {
+ reorder(dense && count - inOrder > count / FEW_STRAYS_SHARE ? positionsByCounting() : positionsByMerging());
+ inOrder = count;
         }
     }
 
@@ -111,13 +115,20 @@ public final class Wanted {
         return positions;
     }
 
-    private int[] positionsBySorting() {
-        long[] sorted = new long[count];
-        Arrays.setAll(sorted, entry -> (long) blocks[entry] << Integer.SIZE | entry);
-        Arrays.sort(sorted);
+    private int[] positionsByMerging() {
+        long[] strays = new long[count - inOrder];
+        Arrays.setAll(strays, i -> (long) blocks[inOrder + i] << Integer.SIZE | (inOrder + i));
+        Arrays.sort(strays);
         int[] positions = new int[count];
-        for (int at = 0; at < count; at++) {
-            positions[(int) sorted[at]] = at;
+        int entry = 0;
+        for (int stray = 0; stray <= strays.length; stray++) {
+            long block = stray < strays.length ? strays[stray] >>> Integer.SIZE : blockLimit;
+            for (; entry < inOrder && blocks[entry] <= block; entry++) {
+                positions[entry] = entry + stray;
+            }
+            if (stray < strays.length) {
+                positions[(int) strays[stray]] = entry + stray;
+            }
         }
         return positions;
     }
@@ -203,45 +214,34 @@ public final class Wanted {
         same.firstPlaces = firstPlaces;
         same.count = count;
         same.blockLimit = blockLimit;
+ same.inOrder = inOrder;
         same.done = done == null ? null : done.clone();
         return same;
     }
 
-    /** Its slots, each once where they are dense, for a scan that asks only which have rows. None may have been left out. */
-    public Wanted union() {
-        assert done == null;
-        if (count < blockLimit / BLOCKS_PER_DENSE_ENTRY) {
-            return fresh();
+    /** By entry, the slots whose rows are still wanted. */
+    long[] openSlots() {
+        long[] open = Arrays.copyOf(slots, count);
+        for (int entry = 0; done != null && entry < count; entry++) {
+            open[entry] &= ~done[entry];
         }
-        long[] all = new long[blockLimit];
-        for (int entry = 0; entry < count; entry++) {
-            all[blocks[entry]] |= slots[entry];
-        }
-        Wanted union = new Wanted(keys, true);
-        for (int block = 0; block < blockLimit; block++) {
-            if (all[block] != 0) {
-                union.add(block, all[block], 0, 0);
-            }
-        }
-        return union;
+        return open;
     }
 
-    /** The same members, of which those are left out whose slots its {@link #union} has left out. */
-    public Wanted lessThoseOf(Wanted union) {
-        union.leaveOut(0, 0);
-        if (count < blockLimit / BLOCKS_PER_DENSE_ENTRY) {
-            return union;
-        }
-        long[] out = new long[blockLimit];
-        for (int entry = 0; entry < union.count; entry++) {
-            out[union.blocks[entry]] = union.done[entry];
-        }
-        Wanted same = fresh();
-        same.done = new long[count];
+    /** One of the same slab that wants nothing yet. */
+    Wanted none() {
+        return new Wanted(keys, true);
+    }
+
+    /** Only these of each entry's slots, with their codes. */
+    Wanted withOnly(long[] chosen) {
+        Wanted some = none();
         for (int entry = 0; entry < count; entry++) {
-            same.done[entry] = slots[entry] & out[blocks[entry]];
+            if (chosen[entry] != 0) {
+                some.add(blocks[entry], chosen[entry], codes[entry], 0);
+            }
         }
-        return same;
+        return some;
     }
 
     interface RepeatVisitor {
@@ -303,8 +303,8 @@ public final class Wanted {
         }
         int level = Ceilings.leastLevelAbove(sum);
         long[] inTail = slab.chains.withRows();
-        Wanted some = new Wanted(keys, true);
-        for (int first = 0, end; first < count; first = end) {
+        Wanted some = none();
+ for (int first = 0, end; first < count; first = end) {
             end = endOfBlock(first);
             int block = blocks[first];
             long may = ceilings.reaching(block, level)
@@ -322,41 +322,6 @@ public final class Wanted {
             }
         }
         return some;
-    }
-
-    /** The handles of the members that have been left out. */
-    public int[] leftOut() {
-        IntStream.Builder handles = IntStream.builder();
-        for (int entry = 0; entry < count; entry++) {
-            for (long left = done[entry]; left != 0; left &= left - 1) {
-                handles.add(entry << 6 | Long.numberOfTrailingZeros(left));
-            }
-        }
-        return handles.build().toArray();
-    }
-
-    /** Sets the bits of their places. */
-    public void markLeftOut(AtomicLongArray places) {
-        int word = 0;
-        long held = 0;
-        for (int entry = 0; entry < count; entry++) {
-            long bits = Long.compress(done[entry], slots[entry]);
-            int first = firstPlaces[entry];
-            if (first >>> 6 != word) {
-                mark(places, word, held);
-                word = first >>> 6;
-                held = 0;
-            }
-            held |= bits << first;
-            mark(places, word + 1, bits >>> 1 >>> ~first);
-        }
-        mark(places, word, held);
-    }
-
-    private static void mark(AtomicLongArray places, int word, long bits) {
-        if (bits != 0) {
-            places.accumulateAndGet(word, bits, (some, more) -> some | more);
-        }
     }
 
     public Ranks ranks() {
@@ -421,18 +386,30 @@ public final class Wanted {
         return count + members * slab.run.table().size() / Math.max(1, (long) Long.SIZE * slab.run.blocks());
     }
 
-    /** One of some shares that have no slot in common. */
-    public Wanted share(int share, int shares) {
-        Wanted some = new Wanted(keys, true);
-        for (int entry = 0; entry < count; entry++) {
-            if ((blocks[entry] >>> 2) % shares == share) {
-                some.add(blocks[entry], slots[entry], codes[entry], firstPlaces[entry]);
-
-                if (done != null) {
-                    some.leaveOut(some.count - 1, done[entry]);
-                }
-            }
+    /** About so many shares, which have no slot in common. It is sorted first. They end at gaps where they can, to leave cells whole. */
+    public List<Wanted> shares(int shares) {
+        if (shares == 1) {
+            return List.of(this);
         }
-        return some;
+        sort(true);
+        List<Wanted> all = new ArrayList<>();
+        int each = Math.ceilDiv(count, shares);
+        for (int from = 0, to; from < count; from = to) {
+            to = Math.min(count, from + each);
+            while (to < count && blocks[to] - blocks[to - 1] <= (to - from < each + each / 2 ? 1 : 0)) {
+                to++;
+            }
+            Wanted some = none();
+            some.blocks = Arrays.copyOfRange(blocks, from, to);
+            some.slots = Arrays.copyOfRange(slots, from, to);
+            some.codes = Arrays.copyOfRange(codes, from, to);
+            some.firstPlaces = Arrays.copyOfRange(firstPlaces, from, to);
+            some.done = done == null ? null : Arrays.copyOfRange(done, from, to);
+            some.count = to - from;
+ some.inOrder = some.count;
+            some.blockLimit = blocks[to - 1] + 1;
+            all.add(some);
+        }
+        return all;
     }
 }

@@ -189,11 +189,11 @@ final class JoinIndexBenchmark {
         if (Boolean.getBoolean("unaided")) {
             measure("without planes or stored homes", requests);
         }
-        timed("planes and stored homes", () -> {
-            requests.stream()
-                    .filter(request -> request.query().kind() == Kind.TOP)
-                    .limit(1)
-                    .forEach(this::answer);
+        timed("the aids", () -> {
+            for (Kind kind : List.of(Kind.TOP, Kind.SPEND)) {
+ Request first = requests.stream().filter(request -> request.query().kind() == kind).findFirst().orElseThrow();
+ IntStream.range(0, Boolean.getBoolean("unsummed") ? 1 : 20).forEach(_ -> answer(first));
+}
             demand.keeper.aid(crew);
             return slabs;
         });

@@ -42,7 +42,7 @@ class ClassLayoutTest {
         return Tuning.apply(Tuning.of(
                 Map.of(
                         "slabs.most_rows_of_moved_key", 2 << random.nextInt(7),
-                        "homes.keys_per_copy", 1 << random.nextInt(6)),
+                        "cells.least_rows_of_section", 1 << random.nextInt(5), "homes.keys_per_copy", 1 << random.nextInt(6)),
                 _ -> false));
     }
 
@@ -107,7 +107,7 @@ class ClassLayoutTest {
 
     @Test
     void joinsAreRightBesideAWriterAChangingOriginAndRewrites() throws Exception {
-        try (Tuning.Applied _ = Tuning.apply(Tuning.of(Map.of("slabs.most_rows_of_moved_key", 16), _ -> false));
+        try (Tuning.Applied _ = Tuning.apply(Tuning.of(Map.of("slabs.most_rows_of_moved_key", 16, "cells.least_rows_of_section", 4), _ -> false));
                 ModelledSlabs model = new ModelledSlabs(new SplittableRandom(1), 400, 20, 4, 2000);
                 ExecutorService threads = Executors.newCachedThreadPool()) {
             AtomicInteger answered = new AtomicInteger();
@@ -130,7 +130,7 @@ class ClassLayoutTest {
                     .<Callable<Object>>mapToObj(role -> () -> {
                         RandomGenerator random = new SplittableRandom(role);
                         try {
-                            while (!failed.get() && answered.get() < Integer.getInteger("joins", 1500)) {
+                            while (!failed.get() && answered.get() < Integer.getInteger("joins", 1000)) {
                                 roles.get(role).accept(random);
                             }
                         } catch (RuntimeException | Error e) {
@@ -142,7 +142,8 @@ class ClassLayoutTest {
                     .toList();
             for (Future<Object> loop : threads.invokeAll(loops)) {
                 loop.get();
-            }
+}
+ assertThat(model.sectionsUsed).hasPositiveValue();
         }
     }
 

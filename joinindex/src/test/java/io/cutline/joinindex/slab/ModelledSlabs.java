@@ -1,5 +1,12 @@
 package io.cutline.joinindex.slab;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
+import java.util.function.Predicate;
+import io.cutline.core.data.Column;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.core.data.Type;
@@ -25,14 +32,29 @@ import java.util.stream.IntStream;
  */
 final class ModelledSlabs implements AutoCloseable {
     private static final long NEVER = Long.MAX_VALUE;
+ private static final int MOST_TAGS = 3;
 
     /** Its sequence number is its position among the writes, of which a delete is a row without a key. */
     private static final class Row {
         final int key;
+
+        /** Its time and its amount. Either may be null. */
+        final Long[] values;
+
         long endedAt = NEVER;
 
-        Row(int key) {
+        Row(int key, Long... values) {
             this.key = key;
+            this.values = values;
+        }
+
+        void addTo(LooseRows rows, long seqNo) {
+            int row = rows.add(key, RowName.of(0, seqNo));
+            for (int column = 0; column < values.length; column++) {
+                if (values[column] != null) {
+                    rows.set(row, column, values[column]);
+                }
+            }
         }
     }
 
@@ -40,11 +62,24 @@ final class ModelledSlabs implements AutoCloseable {
             MemoryPool.withLimits(Map.of(MemoryUse.COLUMNS, 1L << 28, MemoryUse.PROJECTIONS, 1L << 28));
     private final ChildPool pool = memory.child(MemoryUse.PROJECTIONS);
     private final ColumnCache cache = new ColumnCache(memory);
+    private final Stored time = column("time");
+    private final Stored amount = column("value");
+    private final List<Stored> columns = List.of(time, amount);
+    private final Aids aids = new Aids(
+            Set.of(time),
+            Set.of(Optional.of(amount), Optional.empty()),
+            Set.of(new Aids.Summed(Optional.of(time), Set.of(amount)), new Aids.Summed(Optional.empty(), Set.of(amount))),
+            Set.of());
+    private final int timeBits;
+    private final int nullsPerThousand;
     private final List<Row> rows = new ArrayList<>();
     private final int keys;
     private final int classCount;
 
-    volatile PlainClasses origin;
+    /** How often running sums have spared some of a slab from being read. */
+ final AtomicInteger sectionsUsed = new AtomicInteger();
+
+ volatile PlainClasses origin;
     Slabs slabs;
     private volatile long followed;
     private volatile long floor;
@@ -55,15 +90,17 @@ final class ModelledSlabs implements AutoCloseable {
     ModelledSlabs(RandomGenerator random, int keys, int classCount, int orderedSlabs, int loadedRows) {
         this.keys = keys;
         this.classCount = classCount;
+ timeBits = List.of(2, 12, 62).get(random.nextInt(3));
+ nullsPerThousand = List.of(0, 5, 200).get(random.nextInt(3));
         origin = new PlainClasses(
                 IntStream.range(0, keys).mapToObj(_ -> anyMembers(random)).toArray(int[][]::new), classCount);
         // The origin changes while its keys are being laid out.
         Homes homes = Homes.inOrder(order(), orderedSlabs, 2, true, () -> changeOrigin(random));
         slabs = new Slabs(homes, pool, cache);
-        LooseRows loaded = new LooseRows(List.of());
+        LooseRows loaded = new LooseRows(columns);
         for (int row = 0; row < loadedRows; row++) {
-            rows.add(new Row(anyKey(random)));
-            loaded.add(rows.getLast().key, RowName.of(0, row));
+            rows.add(anyRow(random));
+ rows.getLast().addTo(loaded, row);
         }
         followed = loadedRows - 1L;
         floor = followed;
@@ -78,12 +115,28 @@ final class ModelledSlabs implements AutoCloseable {
     }
 
     private Rewrite rewrite(Runnable checkpoint) {
-        return new Rewrite(List.of(), new Sight(new long[] {floor}, 0), true, Aids.NONE, checkpoint);
+        return new Rewrite(columns, new Sight(new long[] {floor}, 0), true, aids, checkpoint);
     }
 
     /** A few are far busier than the rest. */
     private int anyKey(RandomGenerator random) {
         return random.nextInt(1 + random.nextInt(1 + random.nextInt(keys)));
+    }
+
+    private Stored column(String name) {
+        return Stored.of(cache.field(new UUID(1, 1), new Column(name, Type.BIGINT)));
+    }
+
+    /** Half are so close that only their lowest bits differ. */
+    private long anyTime(RandomGenerator random) {
+        return random.nextBoolean() ? random.nextLong(4) : random.nextLong(-1L << timeBits, 1L << timeBits);
+    }
+
+    private Row anyRow(RandomGenerator random) {
+        return new Row(
+                anyKey(random),
+                random.nextInt(1000) < nullsPerThousand ? null : anyTime(random),
+                random.nextInt(1000) < nullsPerThousand ? null : random.nextLong(-300, 1000));
     }
 
     private int[] anyMembers(RandomGenerator random) {
@@ -116,7 +169,7 @@ final class ModelledSlabs implements AutoCloseable {
     void write(RandomGenerator random) {
         long seqNo = followed + 1;
         int old = random.nextBoolean() ? random.nextInt((int) seqNo) : (int) Math.max(0, followed - random.nextInt(50));
-        Row added = new Row(random.nextInt(3) == 0 ? KeyIds.NONE : anyKey(random));
+        Row added = random.nextInt(3) == 0 ? new Row(KeyIds.NONE) : anyRow(random);
         Row ended;
         synchronized (rows) {
             rows.add(added);
@@ -126,8 +179,8 @@ final class ModelledSlabs implements AutoCloseable {
             }
         }
         if (added.key != KeyIds.NONE) {
-            LooseRows one = new LooseRows(List.of());
-            one.add(added.key, RowName.of(0, seqNo));
+            LooseRows one = new LooseRows(columns);
+            added.addTo(one, seqNo);
             slabs.add(one);
         }
         if (ended != null) {
@@ -170,7 +223,7 @@ final class ModelledSlabs implements AutoCloseable {
             for (SlabImage image : slabs.images()) {
                 try (image) {
                     SavedSlab files = image.writeRest(image.writeRun(blobs), now, blobs, pool);
-                    read.add(SlabImage.read(files, List.of(), blobs, pool));
+                    read.add(SlabImage.read(files, columns, blobs, pool));
                 }
             }
         }
@@ -198,7 +251,7 @@ final class ModelledSlabs implements AutoCloseable {
         long cut = Math.max(0, classes.position() - random.nextInt(1 + random.nextInt(100)));
         long seqNo = Math.max(floor, followed - random.nextInt(60));
         Sight sight = Sight.after(new long[] {seqNo}, rounds);
-        int[] tagOfClass = random.ints(classCount, PlainClasses.NO_TAG, random.nextInt(1, 4))
+        int[] tagOfClass = random.ints(classCount, PlainClasses.NO_TAG, random.nextInt(1, MOST_TAGS + 1))
                 .toArray();
         int[][] members = classes.asOf(cut);
         int way = random.nextInt(4);
@@ -212,8 +265,11 @@ final class ModelledSlabs implements AutoCloseable {
             }
             meanwhile.run();
             assertThat(pairs(found, sight)).isEqualTo(plainPairs(members, tagOfClass, seqNo));
-            if (way == 1) {
-                assertThat(pairs(found, found.sought().firstsFrom(0), sight).stream()
+            checkTotals(found, sight, plainPairs(members, tagOfClass, seqNo), random);
+ if (way == 1) {
+ checkCeilings(found, sight, plainPairs(members, tagOfClass, seqNo), random);
+                found.sought().firstsFrom(0);
+ assertThat(pairs(found, sight).stream()
                                 .map(List::getFirst))
                         .as("each row once")
                         .containsExactlyElementsOf(plainPairs(members, tagOfClass, seqNo).stream()
@@ -223,6 +279,86 @@ final class ModelledSlabs implements AutoCloseable {
             }
             return true;
         }
+    }
+
+    private Long valueOf(List<Integer> pair, int column) {
+        synchronized (rows) {
+            return rows.get(pair.getFirst()).values[column];
+        }
+    }
+
+    /** By tag: the rows within some range of times, their amounts that are not NULL, and the sum of those. */
+    private void checkTotals(Slabs.Held held, Sight sight, List<List<Integer>> pairs, RandomGenerator random) {
+        long low = random.nextInt(3) == 0 ? Long.MIN_VALUE : anyTime(random);
+        long high = random.nextBoolean() ? Long.MAX_VALUE : anyTime(random);
+        var range = Optional.of(new SectionTotals.Range(time, low, high)).filter(_ -> random.nextInt(5) > 0);
+        Predicate<Long> passes = at -> range.isEmpty() || (at != null && at >= low && at <= high);
+        Map<Integer, List<Long>> expected = new TreeMap<>();
+        for (List<Integer> pair : pairs) {
+            if (passes.test(valueOf(pair, 0))) {
+                Long value = valueOf(pair, 1);
+                expected.merge(
+                        pair.getLast(),
+                        List.of(1L, value == null ? 0L : 1L, value == null ? 0 : value),
+                        (a, b) -> List.of(a.get(0) + b.get(0), a.get(1) + b.get(1), a.get(2) + b.get(2)));
+            }
+        }
+
+        Tally added = new Tally(List.of(amount), _ -> {});
+        Tally taken = new Tally(List.of(amount), _ -> {});
+        List.of(added, taken).forEach(tally -> tally.makeRoom(MOST_TAGS + 1));
+        var sections = new SectionTotals(sight, List.of(amount), true, added, taken);
+        Probe probe = new Probe(sight, 512);
+        for (int slab = 0; slab < held.views().length; slab++) {
+            SlabView view = held.views()[slab];
+            Wanted wanted = held.sought().of(slab);
+            if (wanted != null) {
+                wanted = wanted.fresh();
+                wanted.sort(random.nextBoolean());
+                var left = sections.total(view, wanted, range, MOST_TAGS + 1).orElse(new SectionTotals.Remainder(wanted, wanted.none()));
+                sectionsUsed.addAndGet(left.rest().rowsIn(view) < wanted.rowsIn(view) ? 1 : 0);
+                probe.tail(view, wanted, into(added, view.tailRows(), wanted, passes));
+                probe.run(view, left.rest(), List.of(), Probe.Detail.CODES, into(added, view.runRows(), left.rest(), passes));
+                probe.run(view, left.surplus(), List.of(), Probe.Detail.CODES, into(taken, view.runRows(), left.surplus(), passes));
+            }
+        }
+        added.subtract(taken);
+        Map<Integer, List<Long>> found = new TreeMap<>();
+        added.drain(group -> found.put(group - 1, List.of(added.rows(group), added.count(group, 0), added.sum(group, 0))));
+        assertThat(found).as("the totals within %s", range).isEqualTo(expected);
+    }
+
+    private Probe.Matches into(Tally tally, Rows source, Wanted wanted, Predicate<Long> passes) {
+        return (found, handles, count) -> {
+            long[] times = new long[count];
+            source.codes(time).read(found, count, times, 0);
+            for (int i = 0; i < count; i++) {
+                if (passes.test(source.codes(time).isNull(found[i]) ? null : times[i])) {
+                    tally.addRows(source, new int[] {found[i]}, new int[] {wanted.codes[handles[i] >>> 6] + 1}, 1);
+                }
+            }
+            return true;
+        };
+    }
+
+    /** No filter could give a key more than its positive amounts, or leave it only NULLs unless it has one. */
+    private void checkCeilings(Slabs.Held held, Sight sight, List<List<Integer>> pairs, RandomGenerator random) {
+        boolean counts = random.nextBoolean();
+        Map<Integer, Double> most = new TreeMap<>();
+        for (List<Integer> pair : pairs) {
+            Long value = counts ? Long.valueOf(1) : valueOf(pair, 1);
+            most.merge(pair.get(1), value == null ? Double.POSITIVE_INFINITY : Math.max(0, value), Double::sum);
+        }
+        List<Double> sums = most.values().stream().filter(Double::isFinite).toList();
+        double above = sums.isEmpty() ? 0 : Math.max(0, sums.get(random.nextInt(sums.size())) - random.nextInt(2));
+        Predicate<List<Integer>> matters = pair -> most.get(pair.get(1)) > above;
+
+        var found = pairs(held, sight, (view, wanted) -> {
+            Wanted sorted = wanted.fresh();
+            sorted.sort(true);
+            return sorted.above(above, counts ? Optional.empty() : Optional.of(amount), view);
+        });
+        assertThat(found.stream().filter(matters).toList()).isEqualTo(pairs.stream().filter(matters).toList());
     }
 
     private static Sought byKeys(Homes homes, int[][] members, int[] tagOfClass) {
@@ -236,18 +372,18 @@ final class ModelledSlabs implements AutoCloseable {
     }
 
     private static List<List<Integer>> pairs(Slabs.Held held, Sight sight) {
-        return pairs(held, held.sought(), sight);
+        return pairs(held, sight, (_, wanted) -> wanted);
     }
 
     /** Each is a row's sequence number, its key and a tag. Sorted. */
-    private static List<List<Integer>> pairs(Slabs.Held held, Sought sought, Sight sight) {
+    private static List<List<Integer>> pairs(Slabs.Held held, Sight sight, BiFunction<SlabView, Wanted, Wanted> narrowed) {
         List<List<Integer>> pairs = new ArrayList<>();
         Probe probe = new Probe(sight, 512);
         for (int slab = 0; slab < held.views().length; slab++) {
             SlabView view = held.views()[slab];
-            Wanted wanted = sought.of(slab);
-            if (wanted != null) {
-                probe.tail(view, wanted, into(pairs, view.tailRows(), wanted));
+            if (view != null) {
+ Wanted wanted = narrowed.apply(view, held.sought().of(slab));
+ probe.tail(view, wanted, into(pairs, view.tailRows(), wanted));
                 probe.run(view, wanted, List.of(), Probe.Detail.MEMBERS, into(pairs, view.runRows(), wanted));
             }
         }

@@ -135,8 +135,8 @@ record JoinCheck(ScanSpec spec, List<Drawn> joins, int from, int to) {
         for (int i = 0; i < places.length; i++) {
             assertThat(Values.key(keys.get(i))).isEqualTo(Values.key(keyAt(places[i])));
         }
-        if (!driving().givesPlaces()) {
-            return;
+        if (!driving().givesPlaces() || givesMembers()) {
+ return;
         }
         Map<Object, Integer> firsts = new HashMap<>();
         int[] repeats = IntStream.range(from, to)
