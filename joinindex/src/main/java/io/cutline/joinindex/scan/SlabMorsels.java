@@ -34,6 +34,9 @@ final class SlabMorsels implements Morsels {
     /** Fewer are totalled in no time without running sums. */
  private static final Knob MANY_ROWS = new Knob("slab_morsels.many_rows", 1 << 15, 1);
 
+ /** A few times as many as a search for the largest keeps. */
+ private static final Knob HEAVIEST_KEYS = new Knob("slab_morsels.heaviest_keys", 384, 1);
+
  private static final int MOST_MORSELS = 16;
 
     private final ProjectedRows projected;
@@ -53,9 +56,30 @@ final class SlabMorsels implements Morsels {
         this.scans = scans;
         projected = open.projected();
         // The largest slabs have the keys with most rows, which cannot be divided, so those begin first.
-        divide(SlabScan.Work.of(projected).stream()
-                .sorted(Comparator.comparingInt(work -> -work.slab().runRows().size()))
-                .toList());
+        List<SlabScan.Work> all = SlabScan.Work.of(projected);
+        all.sort(Comparator.comparingInt(work -> -work.slab().runRows().size()));
+        if (open.join().givesPlaces() && open.join().classes().isPresent()) {
+            takeHeaviest(all);
+        }
+        divide(all);
+    }
+
+    /** Keys are given so that the largest can be found. With those in a first morsel, their sums rule out most of the others. */
+    private void takeHeaviest(List<SlabScan.Work> all) {
+        int[] blocksByLevel = new int[Wanted.LEVELS];
+        all.forEach(work -> work.wanted().countByLevel(work.slab(), blocksByLevel));
+        int level = Wanted.LEVELS - 1;
+        for (int blocks = blocksByLevel[level]; blocks < HEAVIEST_KEYS.value() && level > 0; ) {
+            blocks += blocksByLevel[--level];
+        }
+        List<SlabScan.Work> heaviest = new ArrayList<>();
+        for (SlabScan.Work work : level > 0 ? all : List.<SlabScan.Work>of()) {
+            heaviest.add(new SlabScan.Work(work.slab(), work.wanted().takeFromLevel(work.slab(), level)));
+        }
+        heaviest.removeIf(work -> work.wanted().isEmpty());
+        if (!heaviest.isEmpty()) {
+            morsels.add(heaviest);
+        }
     }
 
     private void divide(List<SlabScan.Work> all) {

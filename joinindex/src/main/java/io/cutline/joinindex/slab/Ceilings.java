@@ -10,7 +10,7 @@ import java.lang.foreign.MemorySegment;
  * sum of only those may rank first.
  */
 final class Ceilings {
-    private static final int UNBOUNDED = 255;
+    static final int UNBOUNDED = 255;
     private static final int LEVELS_PER_DOUBLING = 4;
     private static final long LOW_BIT_OF_EACH_BYTE = 0x0101010101010101L;
     private static final long EVEN_BYTES = 0x00FF00FF00FF00FFL;
@@ -80,11 +80,31 @@ final class Ceilings {
         return level;
     }
 
-    /** Which of a block's slots have at least this level. */
-    long reaching(int block, int level) {
-        if (block >= highest.length || Byte.toUnsignedInt(highest[block]) < level) {
-            return 0;
+    /** The highest level of a block's slots. */
+    int highest(int block) {
+        return block < highest.length ? Byte.toUnsignedInt(highest[block]) : 0;
+    }
+
+    /** Writes, for each of some blocks, which of its slots have at least this level. */
+    void reaching(int[] blocks, int count, int level, long[] into) {
+        int[] high = new int[count];
+        int found = 0;
+        for (int i = 0; i < count; i++) {
+            into[i] = 0;
+            high[found] = i;
+            found += ((level - 1 - highest(blocks[i])) & (blocks[i] - highest.length)) >>> 31;
         }
+        // In a loop of its own, where the cache misses overlap.
+        for (int i = 0; i < found; i++) {
+            into[high[i]] = levels.get(Layouts.BYTE, (long) blocks[high[i]] << 6);
+        }
+        for (int i = 0; i < found; i++) {
+            into[high[i]] = reaching(blocks[high[i]], level);
+        }
+    }
+
+    /** Which of a block's slots have at least this level. */
+    private long reaching(int block, int level) {
         // Each byte gets sixteen bits, in which the addition carries into the ninth.
         long addend = (256L - level) * (LOW_BIT_OF_EACH_BYTE & EVEN_BYTES);
         long slots = 0;

@@ -1,5 +1,7 @@
 package io.cutline.joinindex.slab;
 
+import org.apache.lucene.internal.hppc.LongArrayList;
+import org.apache.lucene.internal.hppc.IntIntHashMap;
 import io.cutline.core.knob.Knob;
 import java.util.Arrays;
 import org.apache.lucene.internal.hppc.IntArrayList;
@@ -25,7 +27,10 @@ final class Cells {
     // The classes that have a cell, and the words of that set which are not 0.
     private final GrowingBits present = new GrowingBits();
     private final IntArrayList presentWords = new IntArrayList();
-    private int distinct;
+    private final IntIntHashMap lastCellOfClass = new IntIntHashMap();
+
+    /** By cell, the one before of its class, or -1. */
+    private int[] earlierOfClass = {};
 
     /** How many slots a scan reads apart, or passes over, that it would not if the slab were sorted afresh. */
     int wear;
@@ -42,8 +47,11 @@ final class Cells {
             classes = ArrayUtil.grow(classes, count + 1);
             starts = ArrayUtil.grow(starts, count + 2);
             starts[count] = slot;
-            classes[count++] = ofClass;
-            notePresent(ofClass);
+            earlierOfClass = ArrayUtil.grow(earlierOfClass, count + 1);
+ earlierOfClass[count] = lastCellOfClass.getOrDefault(ofClass, -1);
+ lastCellOfClass.put(ofClass, count);
+ classes[count++] = ofClass;
+ notePresent(ofClass);
         }
         starts[count] = slot + 1;
         listed.add(slot);
@@ -56,7 +64,7 @@ final class Cells {
         if (present.word(ofClass >>> 6) == 0) {
             presentWords.add(ofClass >>> 6);
         }
-        distinct += present.has(ofClass) ? 0 : 1;
+        
         present.add(ofClass);
     }
 
@@ -70,7 +78,7 @@ final class Cells {
     }
 
     int distinctClasses() {
-        return distinct;
+        return lastCellOfClass.size();
     }
 
     boolean has(int ofClass) {
@@ -105,36 +113,32 @@ final class Cells {
         return sections.toArray();
     }
 
-    boolean hasAnyOf(GrowingBits wanted) {
-        for (int i = 0; i < presentWords.size(); i++) {
-            int word = presentWords.get(i);
-            if ((present.word(word) & wanted.word(word)) != 0) {
-                return true;
-            }
-        }
-        return false;
-    }
-
     /** Gives the cells of the classes that pass in rising order, and neighbours with one tag as one. */
     void forEach(GrowingBits passing, ClassChoice.Resolved choice, Stretches out) {
-        int from = 0;
-        int to = 0;
-        int tag = 0;
-        for (int cell = 0; cell < count; cell++) {
-            if (passing.has(classes[cell])) {
-                int own = choice.tagOfClass().applyAsInt(classes[cell]);
-                if (starts[cell] != to || own != tag) {
-                    out.accept(from, to, tag);
-                    from = starts[cell];
-                    tag = own;
+        LongArrayList chosen = new LongArrayList(0);
+        for (int i = 0; i < presentWords.size(); i++) {
+            int word = presentWords.get(i);
+            for (long left = present.word(word) & passing.word(word); left != 0; left &= left - 1) {
+                int ofClass = word << 6 | Long.numberOfTrailingZeros(left);
+                int tag = choice.tagOfClass().applyAsInt(ofClass);
+                // Each link leads back, even if a change is under way.
+                for (int cell = lastCellOfClass.get(ofClass); cell >= 0; cell = Math.min(earlierOfClass[cell], cell - 1)) {
+                    chosen.add((long) cell << Integer.SIZE | tag);
                 }
-                to = starts[cell + 1];
             }
         }
-        out.accept(from, to, tag);
+        chosen.sort();
+        for (int first = 0, next; first < chosen.size(); first = next) {
+            next = first + 1;
+            while (next < chosen.size() && chosen.get(next) == chosen.get(next - 1) + (1L << Integer.SIZE)) {
+                next++;
+            }
+            int cell = (int) (chosen.get(first) >>> Integer.SIZE);
+            out.accept(starts[cell], starts[cell + next - first], (int) chosen.get(first));
+        }
     }
 
     long bytes() {
-        return 4L * (starts.length + classes.length) + listed.bytes() + pointers.bytes() + present.bytes();
+        return 4L * (starts.length + classes.length + earlierOfClass.length) + lastCellOfClass.ramBytesUsed() + listed.bytes() + pointers.bytes() + present.bytes();
     }
 }

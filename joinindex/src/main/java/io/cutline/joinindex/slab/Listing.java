@@ -330,10 +330,7 @@ final class Listing {
             GrowingBits passing = new GrowingBits(members.passing().toLongArray());
             var finder = new Finder(exceptedAddresses(members.exceptedKeys()), atHome, into);
             for (int slab = 0; slab < cells.length; slab++) {
-                if (cells[slab].hasAnyOf(passing)) {
-                    finder.slab = slab;
-                    cells[slab].forEach(passing, members, finder);
-                }
+                finder.find(slab, passing, members);
             }
             for (int i = 0; i < members.memberKeys().length; i++) {
                 into.addMember(members.memberKeys()[i], members.memberTags()[i], 0);
@@ -364,7 +361,10 @@ final class Listing {
         private final boolean atHome;
         private final Sought into;
         private int nextExcepted;
-        int slab;
+ private int slab;
+
+/** The slot and the tag of each member of the slab that is sought at its key's home. */
+ private final IntArrayList detours = new IntArrayList();
 
         Finder(int[] excepted, boolean atHome, Sought into) {
             this.excepted = excepted;
@@ -390,9 +390,23 @@ final class Listing {
                     into.addSlots(slab, block, chosen & ~elsewhere, tag);
                 }
                 for (; elsewhere != 0; elsewhere &= elsewhere - 1) {
-                    into.addMember(slots.id(block << 6 | Long.numberOfTrailingZeros(elsewhere)), tag, 0);
+                    detours.add(block << 6 | Long.numberOfTrailingZeros(elsewhere), tag);
                 }
             }
+        }
+
+        void find(int inSlab, GrowingBits passing, ClassChoice.Resolved members) {
+            slab = inSlab;
+            cells[slab].forEach(passing, members, this);
+            // In a loop of its own, where the cache misses overlap.
+            Slots slots = homes.slots(slab);
+            for (int i = 0; i < detours.size(); i += 2) {
+                detours.buffer[i] = slots.id(detours.buffer[i]);
+            }
+            for (int i = 0; i < detours.size(); i += 2) {
+                into.addMember(detours.get(i), detours.get(i + 1), 0);
+            }
+            detours.clear();
         }
     }
 

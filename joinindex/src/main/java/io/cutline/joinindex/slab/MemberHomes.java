@@ -12,17 +12,24 @@ import java.util.function.LongConsumer;
  */
 public final class MemberHomes {
     private static final int CHUNK_SIZE = 4096;
-    private static final int PAGE_BITS = 12;
+    private static final int UNUSED = -1;
+ private static final int PAGE_BITS = 12;
     private static final int PAGE_WORDS = (1 << PAGE_BITS) / Long.SIZE;
-    private static final long[] NO_SLOTS = new long[PAGE_WORDS];
-
     private final Homes homes;
     private final LongConsumer charge;
-    private final List<int[]> chunks = new ArrayList<>();
+    /** For each member, its home's bit in {@link #words}. */
+ private final List<int[]> chunks = new ArrayList<>();
 
-    /** By slab and page, a bit for each home: at first the members', and then those that have rows. Null where there is none. */
-    private final long[][][] pages;
+    /** By slab, its first page, and then one past the last. Each slab's last page is for what it cannot have rows of. */
+    private final int[] firstPages;
 
+    /** By page of slots, its first bit in {@link #words}. It is {@link #UNUSED} while no member is there. */
+    private final int[] pageBits;
+
+    /** A bit for each home: at first the members', and then those that have rows. The first page stands for no home. */
+    private long[] words = new long[2 * PAGE_WORDS];
+
+    private int usedWords = PAGE_WORDS;
     private int[] ids = new int[Long.SIZE];
     private int count;
 
@@ -34,7 +41,16 @@ public final class MemberHomes {
     MemberHomes(Homes homes, LongConsumer charge) {
         this.homes = homes;
         this.charge = charge;
-        pages = new long[homes.slabs()][0][];
+        firstPages = new int[homes.slabs() + 2];
+        for (int slab = 0; slab <= homes.slabs(); slab++) {
+            int slots = slab < homes.slabs() ? homes.slots(slab).size() : 0;
+            firstPages[slab + 1] = firstPages[slab] + Math.ceilDiv(slots, 1 << PAGE_BITS) + 1;
+        }
+        pageBits = new int[firstPages[homes.slabs() + 1]];
+ Arrays.fill(pageBits, UNUSED);
+ for (int slab = 0; slab <= homes.slabs(); slab++) {
+ pageBits[firstPages[slab + 1] - 1] = 0;
+}
     }
 
     /** Adds the members whose ids the bits of a word pick, from a position on. */
@@ -61,17 +77,21 @@ public final class MemberHomes {
     private void lookUp() {
         int[] found = new int[count];
         homes.read(ids, count, found);
-        int pageOfLast = -1;
-        long[] page = NO_SLOTS;
-        for (int home : found) {
-            if (home >>> PAGE_BITS != pageOfLast) {
-                if (home == Homes.NONE) {
-                    continue;
-                }
-                pageOfLast = home >>> PAGE_BITS;
-                page = newPageOf(home);
-            }
-            page[(home >>> 6) & (PAGE_WORDS - 1)] |= 1L << home;
+        int[] pages = ids;
+        int none = homes.slabs();
+        // Each step has a loop of its own, in which no store waits for a load.
+        for (int i = 0; i < found.length; i++) {
+            int slab = Math.min(homes.slabOf(found[i]), none);
+            // A home that is newer than this has no rows that the scan can see.
+            pages[i] = Math.min(firstPages[slab] + (homes.slotOf(found[i]) >>> PAGE_BITS), firstPages[slab + 1] - 1);
+        }
+        for (int i = 0; i < found.length; i++) {
+            int first = pageBits[pages[i]];
+            found[i] = (first == UNUSED ? newPage(pages[i]) : first) | (found[i] & ((1 << PAGE_BITS) - 1));
+        }
+        long[] all = words;
+        for (int bit : found) {
+            all[bit >>> 6] |= 1L << bit;
         }
         chunks.add(found);
         charge.accept((long) Integer.BYTES * count);
@@ -79,28 +99,26 @@ public final class MemberHomes {
         count = 0;
     }
 
-    private long[] newPageOf(int home) {
-        int slab = homes.slabOf(home);
-        int page = homes.slotOf(home) >>> PAGE_BITS;
-        if (page >= pages[slab].length) {
-            pages[slab] = Arrays.copyOf(pages[slab], Math.max(page, homes.slots(slab).size() >>> PAGE_BITS) + 1);
+    private int newPage(int page) {
+        if (usedWords == words.length) {
+            charge.accept((long) Long.BYTES * words.length);
+            words = Arrays.copyOf(words, 2 * words.length);
         }
-        if (pages[slab][page] == null) {
-            charge.accept(Long.BYTES * PAGE_WORDS);
-            pages[slab][page] = new long[PAGE_WORDS];
-        }
-        return pages[slab][page];
+        pageBits[page] = Long.SIZE * usedWords;
+        usedWords += PAGE_WORDS;
+        return pageBits[page];
     }
 
     /** Has each of the homes sought, once. */
     void seek(Sought into) {
         lookUp();
-        for (int slab = 0; slab < pages.length; slab++) {
-            for (int page = 0; page < pages[slab].length; page++) {
-                long[] words = pages[slab][page];
-                for (int word = 0; words != null && word < PAGE_WORDS; word++) {
-                    if (words[word] != 0) {
-                        into.addSlots(slab, page * PAGE_WORDS + word, words[word], 0);
+        Arrays.fill(words, 0, PAGE_WORDS, 0);
+        for (int slab = 0; slab < homes.slabs(); slab++) {
+            for (int page = firstPages[slab]; page < firstPages[slab + 1]; page++) {
+                for (int word = 0; pageBits[page] > 0 && word < PAGE_WORDS; word++) {
+                    long slots = words[(pageBits[page] >>> 6) + word];
+                    if (slots != 0) {
+                        into.addSlots(slab, (page - firstPages[slab]) * PAGE_WORDS + word, slots, 0);
                     }
                 }
             }
@@ -111,26 +129,19 @@ public final class MemberHomes {
     public void noteMatched(int slab, Wanted scanned) {
         for (int entry = 0; entry < scanned.count; entry++) {
             int block = scanned.blocks[entry];
-            pages[slab][block / PAGE_WORDS][block % PAGE_WORDS] = scanned.slots[entry] & ~scanned.open(entry);
+            words[(pageBits[firstPages[slab] + block / PAGE_WORDS] >>> 6) + block % PAGE_WORDS] = scanned.slots[entry] & ~scanned.open(entry);
         }
     }
 
     /** Gives the members that have rows, counted from the first that was added. Every slab must have been noted. */
     public void forEachMatched(Matched out) {
         int first = 0;
-        int pageOfLast = -1;
-        long[] page = NO_SLOTS;
         for (int[] chunk : chunks) {
             for (int from = 0; from < chunk.length; from += Long.SIZE) {
                 long members = 0;
                 for (int at = from, end = Math.min(chunk.length, from + Long.SIZE); at < end; at++) {
-                    int home = chunk[at];
-                    if (home >>> PAGE_BITS != pageOfLast) {
-                        pageOfLast = home >>> PAGE_BITS;
-                        page = home == Homes.NONE ? NO_SLOTS : pages[homes.slabOf(home)][homes.slotOf(home) >>> PAGE_BITS];
-                    }
-                    members |= (page[(home >>> 6) & (PAGE_WORDS - 1)] >>> home & 1) << at;
-                }
+                    members |= (words[chunk[at] >>> 6] >>> chunk[at] & 1) << at;
+}
                 out.accept(first + from, members);
             }
             first += chunk.length;

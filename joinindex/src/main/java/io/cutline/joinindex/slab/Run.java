@@ -1,5 +1,6 @@
 package io.cutline.joinindex.slab;
 
+import com.google.common.collect.Iterables;
 import java.util.stream.Stream;
 import java.util.List;
 import io.cutline.core.memory.ChildPool;
@@ -150,7 +151,12 @@ final class Run {
         return ceilings.get(column);
     }
 
-    private boolean lacksCeilings(Optional<Stored> column) {
+    /** Of some column, or null. */
+ Ceilings anyCeilings() {
+ return Iterables.getFirst(ceilings.values(), null);
+}
+
+ private boolean lacksCeilings(Optional<Stored> column) {
         return !ceilings.containsKey(column) && (column.isEmpty() || table.codes(column.get()) != null);
     }
 

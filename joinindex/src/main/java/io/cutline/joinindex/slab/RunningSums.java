@@ -10,7 +10,7 @@ import java.util.Map;
 /**
  * Totals a run's rows within any range of one column without reading them. It has <i>sections</i>, which are the run's larger cells as
  * they were when it was made. A section's rows are listed in the order of that column, in <i>strides</i> of a few, and each stride has
- * the sums of all before it. So only the strides at the ends of a range are read.
+ * the sums of all before it. So only a few rows at the ends of a range are read.
  *
  * <p>It counts every row of the run, and never changes. Its reader takes away those that have ended or are not wanted.
  */
@@ -195,22 +195,64 @@ final class RunningSums {
         return before == null ? 0 : before.getAtIndex(Layouts.LONG, to) - before.getAtIndex(Layouts.LONG, from);
     }
 
-    /**
-     * Writes each section's first stride that has a packed code above this, or else its end. The searches go in step, so that their
-     * cache misses overlap.
-     */
-    void findAbove(long packed, int[] sections, int count, int[] into) {
+    /** Writes how many of each section's rows have a packed code up to this one. The searches go in step, so that their cache misses overlap. */
+    void countThrough(long packed, int[] sections, int count, int[] into) {
+        int[] strides = new int[count];
         int longest = 0;
         for (int i = 0; i < count; i++) {
-            into[i] = firstStrides[sections[i]];
-            longest = Math.max(longest, firstStrides[sections[i] + 1] - into[i]);
+            strides[i] = firstStrides[sections[i]];
+            longest = Math.max(longest, firstStrides[sections[i] + 1] - strides[i]);
         }
+        int[] tried = new int[count];
+        long[] found = new long[count];
         for (int step = Integer.highestOneBit(longest); step > 0; step >>>= 1) {
             for (int i = 0; i < count; i++) {
-                int tried = Math.min(into[i] + step, firstStrides[sections[i] + 1]);
-                int isAbove = -Long.compareUnsigned(highest.get(Math.max(0, tried - 1)), packed) >> 31;
-                into[i] += (tried - into[i]) & ~isAbove;
+                tried[i] = Math.max(0, Math.min(strides[i] + step, firstStrides[sections[i] + 1]) - 1);
+            }
+            highest.read(tried, count, found, 0);
+            for (int i = 0; i < count; i++) {
+                int next = Math.min(strides[i] + step, firstStrides[sections[i] + 1]);
+                strides[i] += (next - strides[i]) & isAtMost(found[i], packed);
             }
         }
+        // Each is now the first stride that ends above the code, if any does.
+        Arrays.fill(into, 0, count, 0);
+        for (int step = STRIDE / 2; step > 0 && longest > 0; step >>>= 1) {
+            for (int i = 0; i < count; i++) {
+                tried[i] = strides[i] < firstStrides[sections[i] + 1] ? STRIDE * strides[i] + into[i] + step - 1 : -1;
+            }
+            readRows(sections, tried, count, found);
+            order.packed().read(tried, count, found, 0);
+            for (int i = 0; i < count; i++) {
+                into[i] += step & isAtMost(found[i], packed);
+            }
+        }
+        for (int i = 0; i < count; i++) {
+            into[i] = Math.min(listed[sections[i]], STRIDE * (strides[i] - firstStrides[sections[i]]) + into[i]);
+        }
+    }
+
+    /** All ones if so, and else 0. */
+    private static int isAtMost(long packed, long limit) {
+        return ~(-Long.compareUnsigned(packed, limit) >> 31);
+    }
+
+    /** Turns positions in the list of all strides into rows, in place. A negative one becomes some row. */
+    private void readRows(int[] sections, int[] positions, int count, long[] scratch) {
+        for (int i = 0; i < count; i++) {
+            scratch[i] = offsets.get(Math.max(0, positions[i]));
+        }
+        for (int i = 0; i < count; i++) {
+            positions[i] = positions[i] < 0 ? 0 : firstRows[sections[i]] + (int) scratch[i];
+        }
+    }
+
+    /** The first section from this one on that ends after a slot, or else their count. */
+    int sectionAfter(int slot, int from) {
+        if (from == sections() || slotLimits[from] > slot) {
+            return from;
+        }
+        int found = Arrays.binarySearch(slotLimits, from, sections(), slot + 1);
+        return found >= 0 ? found : ~found;
     }
 }

@@ -19,11 +19,11 @@ public final class SectionTotals {
     private final Tally added;
     private final Tally taken;
 
-    // The sections that were chosen, their groups, and the strides in which the range begins and ends.
+    // The sections that were chosen, their groups, and where the range begins and ends among the rows that each lists.
     private int[] sections = {};
     private int[] groups = {};
-    private int[] firstStrides = {};
-    private int[] lastStrides = {};
+    private int[] starts = {};
+ private int[] ends = {};
     private int count;
 
     // Rows that are yet to be tested and tallied.
@@ -108,16 +108,17 @@ public final class SectionTotals {
         count = 0;
         long[] left = wanted.openSlots();
         Wanted surplus = wanted.none();
-        for (int section = 0, entry = 0; section < sums.sections(); section++) {
+        for (int section = 0, entry = 0; entry < wanted.count; section++) {
+            section = sums.sectionAfter(wanted.blocks[entry] << 6, section);
+            if (section == sums.sections()) {
+                break;
+            }
             int from = sums.firstSlots[section];
             int to = sums.slotLimits[section];
             while (entry < wanted.count && wanted.blocks[entry] < from >>> 6) {
                 entry++;
             }
-            if (entry == wanted.count) {
- break;
-}
-            int code = wanted.blocks[entry] << 6 < to ? prevailingCode(wanted, left, entry, from, to) : -1;
+            int code = prevailingCode(wanted, left, entry, from, to);
             if (code >= 0 && (!byCode || code + 1 < mostGroups)) {
                 cover(wanted, left, entry, from, to, code, surplus);
                 sections = ArrayUtil.grow(sections, count + 1);
@@ -161,46 +162,51 @@ public final class SectionTotals {
         }
     }
 
+    /** Each end of the range is rounded to the nearer end of its stride, and the rows between are read to make up for that. */
     private void addStrides() {
-        firstStrides = ArrayUtil.growNoCopy(firstStrides, count);
-        lastStrides = ArrayUtil.growNoCopy(lastStrides, count);
-        boolean fromFirst = sums.order == null || low == 0;
-        boolean toLast = sums.order == null || high == sums.order.packing().highest();
-        if (!fromFirst) {
-            sums.findAbove(low - 1, sections, count, firstStrides);
-        }
-        if (!toLast) {
-            sums.findAbove(high, sections, count, lastStrides);
-        }
-        // From here on, the strides that are wholly within the range are those after the first and before the last.
+        starts = ArrayUtil.growNoCopy(starts, count);
+        ends = ArrayUtil.growNoCopy(ends, count);
         for (int i = 0; i < count; i++) {
-            int section = sections[i];
-            firstStrides[i] = fromFirst ? sums.firstStrides[section] - 1 : firstStrides[i];
-            lastStrides[i] = toLast ? sums.firstStrides[section + 1] : lastStrides[i];
-            if (firstStrides[i] + 1 < lastStrides[i]) {
-                added.addStrides(groups[i], sums, section, firstStrides[i] + 1, lastStrides[i]);
-            }
+            starts[i] = 0;
+            ends[i] = sums.listed[sections[i]];
+        }
+        if (sums.order != null && low != 0) {
+            sums.countThrough(low - 1, sections, count, starts);
+        }
+        if (sums.order != null && high != sums.order.packing().highest()) {
+            sums.countThrough(high, sections, count, ends);
         }
         for (int i = 0; i < count; i++) {
-            listStride(i, firstStrides[i]);
-            if (lastStrides[i] > firstStrides[i]) {
-                listStride(i, lastStrides[i]);
-            }
+            added.addStrides(groups[i], sums, sections[i], nearestStride(i, starts[i]), nearestStride(i, ends[i]));
         }
-        tally(added);
+        for (Tally into : List.of(added, taken)) {
+            for (int i = 0; i < count; i++) {
+                int start = sums.rowsBefore(sections[i], nearestStride(i, starts[i]));
+                int end = sums.rowsBefore(sections[i], nearestStride(i, ends[i]));
+                boolean adds = into.equals(added);
+                list(i, adds ? starts[i] : start, adds ? start : starts[i]);
+                list(i, adds ? end : ends[i], adds ? ends[i] : end);
+                if (pending >= ROWS_AT_ONCE) {
+                    tally(into);
+                }
+            }
+            tally(into);
+        }
     }
 
-    private void listStride(int chosen, int stride) {
+    /** The one that begins nearest to a position among a section's rows, or the one after its last. */
+    private int nearestStride(int chosen, int position) {
         int section = sections[chosen];
-        if (stride >= sums.firstStrides[section] && stride < sums.firstStrides[section + 1]) {
-            int size = sums.rowsBefore(section, stride + 1) - sums.rowsBefore(section, stride);
-            for (int position = 0; position < size; position++) {
-                rows[pending] = sums.row(section, stride, position);
-                rowGroups[pending++] = groups[chosen];
-            }
-            if (pending >= ROWS_AT_ONCE) {
-                tally(added);
-            }
+        return position == sums.listed[section]
+                ? sums.firstStrides[section + 1]
+                : sums.firstStrides[section] + (position + RunningSums.STRIDE / 2) / RunningSums.STRIDE;
+    }
+
+    /** Has the rows between two positions of a section tallied, if there are any. */
+    private void list(int chosen, int from, int to) {
+        for (int position = from; position < to; position++) {
+            rows[pending] = sums.row(sections[chosen], sums.firstStrides[sections[chosen]], position);
+            rowGroups[pending++] = groups[chosen];
         }
     }
 
@@ -213,15 +219,14 @@ public final class SectionTotals {
                     rowGroups[pending++] = group;
                 }
                 if (pending >= ROWS_AT_ONCE) {
-                    tally(taken);
-                }
-            });
-        }
-        tally(taken);
+ takeThoseInRange();
+}
+});
+}
+ takeThoseInRange();
     }
 
-    /** Of the pending rows, those within the range. */
-    private void tally(Tally into) {
+    private void takeThoseInRange() {
         int kept = pending;
         if (sums.order != null) {
             sums.order.packed().read(rows, pending, codes, 0);
@@ -233,7 +238,13 @@ public final class SectionTotals {
                 kept += Long.compareUnsigned(codes[i] - low, high - low) <= 0 && !sums.order.isNull(row) ? 1 : 0;
             }
         }
-        into.addRows(slab.run.table(), rows, rowGroups, kept);
+        visited += pending - kept;
+ pending = kept;
+ tally(taken);
+}
+
+ private void tally(Tally into) {
+ into.addRows(slab.run.table(), rows, rowGroups, pending);
         Effort.spend((long) Long.BYTES * pending);
         visited += pending;
         pending = 0;

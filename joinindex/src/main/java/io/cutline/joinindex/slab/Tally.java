@@ -94,14 +94,19 @@ public final class Tally {
         }
     }
 
-    /** Takes away the rows of another, which it has all been given, and empties that. */
+    /** Takes away the rows of another, which it has all been given, and empties that. A group that is left no rows is gone. */
     public void subtract(Tally other) {
         other.drain(group -> {
             for (int cell = stride * group; cell < stride * (group + 1); cell++) {
                 cells[cell] = Math.subtractExact(cells[cell], other.cells[cell]);
             }
-            used[group >>> 6] &= ~(rows(group) == 0 ? 1L << group : 0);
-        });
+            });
+        // Whole strides and the rows that correct them may come to nothing.
+        for (int word = 0; word < used.length; word++) {
+            for (long left = used[word]; left != 0; left &= left - 1) {
+                used[word] ^= rows(word << 6 | Long.numberOfTrailingZeros(left)) == 0 ? Long.lowestOneBit(left) : 0;
+            }
+        }
     }
 
     /** Adds one group to another, and empties it. */

@@ -15,7 +15,10 @@ import java.util.stream.IntStream;
 public final class Wanted {
     private static final int BYTES_PER_ENTRY = 20;
 
-    private static final int MOST_ENTRIES = 1 << 25;
+    /** There are so many levels of {@link Ceilings}. */
+ public static final int LEVELS = Ceilings.UNBOUNDED + 1;
+
+ private static final int MOST_ENTRIES = 1 << 25;
     private static final int FEW_STRAYS_SHARE = 4;
     private static final int BLOCKS_PER_DENSE_ENTRY = 16;
 
@@ -301,27 +304,55 @@ public final class Wanted {
         if (ceilings == null || sum < 0) {
             return this;
         }
-        int level = Ceilings.leastLevelAbove(sum);
+        long[] may = new long[count];
+        ceilings.reaching(blocks, count, Ceilings.leastLevelAbove(sum), may);
         long[] inTail = slab.chains.withRows();
-        Wanted some = none();
- for (int first = 0, end; first < count; first = end) {
+        for (int entry = 0; entry < count; entry++) {
+            may[entry] |= inTail[Math.min(blocks[entry], inTail.length - 1)];
+        }
+        for (int first = 0, end; first < count; first = end) {
             end = endOfBlock(first);
-            int block = blocks[first];
-            long may = ceilings.reaching(block, level)
-                    | inTail[Math.min(block, inTail.length - 1)]
-                    | repeatedAmong(first, end);
-            for (int entry = first; entry < end && may != 0; entry++) {
-                // Each alone, so that it keeps its place.
-                for (long left = open(entry) & may; left != 0; left &= left - 1) {
-                    some.add(
-                            block,
-                            Long.lowestOneBit(left),
-                            codes[entry],
-                            place(entry << 6 | Long.numberOfTrailingZeros(left)));
-                }
+            if (end > first + 1) {
+                Arrays.fill(may, first, end, may[first] | repeatedAmong(first, end));
+            }
+        }
+        return withPlaces(may);
+    }
+
+    /** Those of each entry's slots that are chosen and still wanted. Each is alone, so that it keeps its place. */
+    private Wanted withPlaces(long[] chosen) {
+        Wanted some = none();
+        for (int entry = 0; entry < count; entry++) {
+            for (long left = chosen[entry] & open(entry); left != 0; left &= left - 1) {
+                int handle = entry << 6 | Long.numberOfTrailingZeros(left);
+                some.add(blocks[entry], Long.lowestOneBit(left), codes[entry], place(handle));
             }
         }
         return some;
+    }
+
+    /** Counts its blocks by the level of their heaviest slot, if the run has {@link Ceilings}. */
+    public void countByLevel(SlabView slab, int[] blocksByLevel) {
+        Ceilings ceilings = slab.run.anyCeilings();
+        for (int entry = 0; ceilings != null && entry < count; entry++) {
+            // One with few members is unlikely to have that slot.
+            blocksByLevel[ceilings.highest(blocks[entry])] += Long.bitCount(slots[entry]) >= Long.SIZE / 2 ? 1 : 0;
+        }
+    }
+
+    /** Gives the members whose slots have at least this level, and leaves them out here. */
+    public Wanted takeFromLevel(SlabView slab, int level) {
+        long[] heavy = new long[count];
+        Optional.ofNullable(slab.run.anyCeilings()).ifPresent(ceilings -> ceilings.reaching(blocks, count, level, heavy));
+        Wanted taken = withPlaces(heavy);
+        for (int entry = 0; entry < count && taken.count > 0; entry++) {
+            leaveOut(entry, heavy[entry]);
+        }
+        return taken;
+    }
+
+    public boolean isEmpty() {
+        return count == 0;
     }
 
     public Ranks ranks() {
