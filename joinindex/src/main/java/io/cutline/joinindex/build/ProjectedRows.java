@@ -11,7 +11,6 @@ import io.cutline.shard.join.KeyIds;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Consumer;
 
 /**
  * What a projection has for a scan. Its memory is not freed until this is closed, once. Any thread may read it.

@@ -152,8 +152,7 @@ final class Projection implements AutoCloseable {
             return Optional.empty();
         }
         List<Integer> theirs = Lists.transform(read, member -> member.number);
-        return held.map(
-                found -> new ProjectedRows(found, sight, theirs, others, columns.get(), ids(), wanted));
+        return held.map(found -> new ProjectedRows(found, sight, theirs, others, columns.get(), ids(), wanted));
     }
 
     /** Members mostly share one list of columns, which it need look through only once. */

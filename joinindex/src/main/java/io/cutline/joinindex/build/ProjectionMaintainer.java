@@ -202,10 +202,10 @@ final class ProjectionMaintainer {
     /** Says whether there will be more for the next try. */
     private boolean findRoom(Step step) {
         if (wanted.refuseSums()) {
- projection().ifPresent(kept -> kept.slabs().dropSums());
- return true;
-}
- if (evict.getAsBoolean()) {
+            projection().ifPresent(kept -> kept.slabs().dropSums());
+            return true;
+        }
+        if (evict.getAsBoolean()) {
             return true;
         }
         boolean vacated = learner != null && workshop.cache().vacateOffHeap();

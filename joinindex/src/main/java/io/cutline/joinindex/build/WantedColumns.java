@@ -34,7 +34,7 @@ final class WantedColumns implements AidWishes {
 
     private final WantedSums summed = new WantedSums();
 
-/** Those that were too wide, each with the tick at which that was found. */
+    /** Those that were too wide, each with the tick at which that was found. */
     private final Map<SharedField, Long> refused = new ConcurrentHashMap<>();
 
     /** Those whose dictionaries had no room. */
@@ -53,13 +53,13 @@ final class WantedColumns implements AidWishes {
     }
 
     @Override
- public void askSummed(Optional<SharedField> by, List<SharedField> fields) {
- summed.ask(by, fields, cache.tick());
-}
+    public void askSummed(Optional<SharedField> by, List<SharedField> fields) {
+        summed.ask(by, fields, cache.tick());
+    }
 
-@Override
- public void askRanked(Optional<SharedField> field) {
-note(ranked, List.of(field), cache.tick());
+    @Override
+    public void askRanked(Optional<SharedField> field) {
+        note(ranked, List.of(field), cache.tick());
     }
 
     /** As {@link #ask}, for another node's scans. They count as too long ago to be told back. */
@@ -102,7 +102,7 @@ note(ranked, List.of(field), cache.tick());
         uncoded.removeIf(column -> !column.equals(Stored.of(column.field())) || !read.containsKey(column.field()));
         filtered.values().removeIf(idle);
         ranked.values().removeIf(idle);
- summed.forgetBefore(cache.tick() - Math.min(ticks, ProjectionDemand.TICKS_UNTIL_IDLE));
+        summed.forgetBefore(cache.tick() - Math.min(ticks, ProjectionDemand.TICKS_UNTIL_IDLE));
         linked.values().removeIf(idle);
         return read.values().removeIf(idle);
     }
@@ -140,7 +140,8 @@ note(ranked, List.of(field), cache.tick());
                 filtered.keySet().stream().map(Stored::of).collect(Collectors.toSet()),
                 ranked.keySet().stream().map(field -> field.map(Stored::of)).collect(Collectors.toSet()),
                 summed.chosen(),
- linked.keySet().stream().flatMap(learner -> learner.filledLink().stream())
+                linked.keySet().stream()
+                        .flatMap(learner -> learner.filledLink().stream())
                         .collect(Collectors.toSet()));
     }
 
@@ -154,11 +155,11 @@ note(ranked, List.of(field), cache.tick());
     }
 
     /** Does without running sums for a while, and says whether it had wanted any. */
- boolean refuseSums() {
- return summed.refuseUntil(cache.tick() + TICKS_REFUSED);
-}
+    boolean refuseSums() {
+        return summed.refuseUntil(cache.tick() + TICKS_REFUSED);
+    }
 
- void refuse(Stored column) {
+    void refuse(Stored column) {
         refused.put(column.field(), cache.tick());
     }
 }

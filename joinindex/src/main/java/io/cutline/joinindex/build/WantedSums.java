@@ -32,7 +32,7 @@ final class WantedSums {
 
     private long refusedUntilTick;
 
- private static final class Use {
+    private static final class Use {
         int asks;
         long askedAtTick;
         boolean isChosen;
@@ -40,9 +40,9 @@ final class WantedSums {
 
     synchronized void ask(Optional<SharedField> by, List<SharedField> fields, long tick) {
         if (tick < refusedUntilTick) {
- return;
-}
- Map<Optional<SharedField>, Use> own = uses.computeIfAbsent(by, _ -> new HashMap<>());
+            return;
+        }
+        Map<Optional<SharedField>, Use> own = uses.computeIfAbsent(by, _ -> new HashMap<>());
         boolean ordered = note(own, Optional.empty(), tick, by.isEmpty() || chosenOrders() < MOST_ORDERS.value());
         for (SharedField field : fields) {
             note(own, Optional.of(field), tick, ordered && countChosen(own) <= MOST_COLUMNS);
@@ -85,14 +85,14 @@ final class WantedSums {
     }
 
     /** Gives them all up until a tick, and says whether there were any. */
- synchronized boolean refuseUntil(long tick) {
- boolean had = !chosen.isEmpty();
- refusedUntilTick = tick;
- forgetBefore(Long.MAX_VALUE);
- return had;
-}
+    synchronized boolean refuseUntil(long tick) {
+        boolean had = !chosen.isEmpty();
+        refusedUntilTick = tick;
+        forgetBefore(Long.MAX_VALUE);
+        return had;
+    }
 
- private void choose() {
+    private void choose() {
         chosen = uses.entrySet().stream()
                 .filter(own -> countChosen(own.getValue()) > 0)
                 .map(own -> new Aids.Summed(

@@ -1,6 +1,5 @@
 package io.cutline.joinindex.scan;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import io.cutline.core.data.Column;
 import io.cutline.core.expr.SortKey;
 import io.cutline.core.knob.Knob;
@@ -35,6 +34,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.BiFunction;
@@ -162,9 +162,11 @@ final class IndexedJoin implements JoinScanner {
                     return new SlabScan(query, projected, names, further, reading);
                 };
                 var open = new OpenJoin(projected, driving, numbers, from, reservation, new AtomicBoolean());
-                opened = Optional.of(query.amount() == SlabQuery.Amount.MEMBERS
-                        ? new MemberMorsels(open, query.output().size(), reading -> scans.apply(Optional.empty(), reading))
-                        : new SlabMorsels(open, query, scans));
+                opened = Optional.of(
+                        query.amount() == SlabQuery.Amount.MEMBERS
+                                ? new MemberMorsels(
+                                        open, query.output().size(), reading -> scans.apply(Optional.empty(), reading))
+                                : new SlabMorsels(open, query, scans));
             }
             return opened;
         } finally {
@@ -184,9 +186,12 @@ final class IndexedJoin implements JoinScanner {
                 places ? Sought.Care.PLACES : once || join.givesPlaces() ? Sought.Care.KEYS : Sought.Care.NONE;
         Sought sought = new Sought(homes, care, !drives, charge);
         if (join.match() == IndexJoin.Match.MEMBER_ONCE) {
- return learnt.choice().isPresent() ? Optional.empty() : Optional.of(sought.addHomesOf(join, learnt.numbers(), from, to));
-}
- if (learnt.choice().isEmpty()) { sought.addNumbers(join, learnt.numbers(), once ? 0 : from, to);
+            return learnt.choice().isPresent()
+                    ? Optional.empty()
+                    : Optional.of(sought.addHomesOf(join, learnt.numbers(), from, to));
+        }
+        if (learnt.choice().isEmpty()) {
+            sought.addNumbers(join, learnt.numbers(), once ? 0 : from, to);
         } else if (from > 0
                 || to == 0
                 || (join.givesPlaces() && !drives)

@@ -46,7 +46,8 @@ final class MemberMorsels implements Morsels {
         SlabView[] views = projected.slabs().views();
         for (int slab = 0; slab < views.length; slab++) {
             if (views[slab] != null) {
-                var work = new SlabScan.Work(views[slab], projected.slabs().sought().of(slab));
+                var work = new SlabScan.Work(
+                        views[slab], projected.slabs().sought().of(slab));
                 members.noteMatched(slab, scan.leaveOutMatched(work));
             }
         }

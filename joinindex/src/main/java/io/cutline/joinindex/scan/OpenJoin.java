@@ -16,7 +16,13 @@ import java.util.stream.IntStream;
  * @param numbers for each of its sets
  * @param from the first place that was opened
  */
-record OpenJoin(ProjectedRows projected, IndexJoin join, List<LearntNumbers> numbers, int from, Reservation reservation, AtomicBoolean closed) {
+record OpenJoin(
+        ProjectedRows projected,
+        IndexJoin join,
+        List<LearntNumbers> numbers,
+        int from,
+        Reservation reservation,
+        AtomicBoolean closed) {
     /** As {@link io.cutline.shard.join.Morsels#spell}. */
     Vector spell(int[] places) {
         long[] sorted = IntStream.range(0, places.length)
@@ -63,7 +69,6 @@ record OpenJoin(ProjectedRows projected, IndexJoin join, List<LearntNumbers> num
             place = end;
         }
     }
-
 
     void close() {
         if (closed.compareAndSet(false, true)) {

@@ -1,21 +1,17 @@
 package io.cutline.joinindex.scan;
 
-import io.cutline.joinindex.slab.Wanted;
 import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
 import io.cutline.core.expr.SortKey;
 import io.cutline.core.knob.Knob;
 import io.cutline.core.memory.MemoryAccount;
-import io.cutline.core.memory.Reservation;
 import io.cutline.joinindex.build.ProjectedRows;
-import io.cutline.joinindex.slab.LearntNumbers;
 import io.cutline.joinindex.slab.Stored;
+import io.cutline.joinindex.slab.Wanted;
 import io.cutline.shard.Scanner;
 import io.cutline.shard.column.SharedField;
-import io.cutline.shard.join.IndexJoin;
 import io.cutline.shard.join.Morsels;
 import io.cutline.shard.join.Totaller;
-import io.cutline.shard.numbering.NumberSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -32,12 +28,12 @@ final class SlabMorsels implements Morsels {
     private static final Knob LEAST_ROWS = new Knob("slab_morsels.least_rows", 1 << 16, 64);
 
     /** Fewer are totalled in no time without running sums. */
- private static final Knob MANY_ROWS = new Knob("slab_morsels.many_rows", 1 << 15, 1);
+    private static final Knob MANY_ROWS = new Knob("slab_morsels.many_rows", 1 << 15, 1);
 
- /** A few times as many as a search for the largest keeps. */
- private static final Knob HEAVIEST_KEYS = new Knob("slab_morsels.heaviest_keys", 384, 1);
+    /** A few times as many as a search for the largest keeps. */
+    private static final Knob HEAVIEST_KEYS = new Knob("slab_morsels.heaviest_keys", 384, 1);
 
- private static final int MOST_MORSELS = 16;
+    private static final int MOST_MORSELS = 16;
 
     private final ProjectedRows projected;
     private final SlabQuery query;
@@ -47,7 +43,7 @@ final class SlabMorsels implements Morsels {
 
     private final AtomicBoolean askedForSums = new AtomicBoolean();
 
-/** About how many rows its members have. */
+    /** About how many rows its members have. */
     private long allRows;
 
     SlabMorsels(OpenJoin open, SlabQuery query, BiFunction<Optional<SortKey>, MemoryAccount, SlabScan> scans) {
@@ -87,19 +83,19 @@ final class SlabMorsels implements Morsels {
                 .mapToLong(work -> work.wanted().rowsIn(work.slab()))
                 .toArray();
         allRows = Arrays.stream(rows).sum();
- long target = Math.max(LEAST_ROWS.value(), allRows / MOST_MORSELS);
+        long target = Math.max(LEAST_ROWS.value(), allRows / MOST_MORSELS);
         long filled = target;
         for (int i = 0; i < rows.length; i++) {
             SlabScan.Work work = all.get(i);
             List<Wanted> shares = work.wanted().shares((int) Math.max(1, rows[i] / target));
- for (Wanted share : shares) {
-if (filled >= target) {
+            for (Wanted share : shares) {
+                if (filled >= target) {
                     morsels.add(new ArrayList<>());
                     filled = 0;
                 }
                 morsels.getLast().add(new SlabScan.Work(work.slab(), share));
- filled += rows[i] / shares.size();
-}
+                filled += rows[i] / shares.size();
+            }
         }
     }
 
@@ -119,7 +115,7 @@ if (filled >= target) {
     @Override
     public Optional<Totaller> totaller(Totaller.Request request, MemoryAccount memory) {
         boolean byClasses = open.join().classes().isPresent();
- int by = request.groupBy().isPresent()
+        int by = request.groupBy().isPresent()
                 ? query.tags().get(request.groupBy().getAsInt())
                 : SlabQuery.KEY;
         SlabTotaller.Grouping grouping = request.groupBy().isEmpty()
@@ -129,15 +125,15 @@ if (filled >= target) {
                         : by == 0 && query.givesPlaces() ? SlabTotaller.Grouping.PLACE : SlabTotaller.Grouping.TAG;
         if (query.oneRowEach()
                 || by == SlabQuery.STORED
-                || (grouping == SlabTotaller.Grouping.KEY
-                        && !(open.join().givesPlaces() && byClasses))
+                || (grouping == SlabTotaller.Grouping.KEY && !(open.join().givesPlaces() && byClasses))
                 || request.summed().stream().anyMatch(column -> query.tags().get(column) != SlabQuery.STORED)) {
             return Optional.empty();
         }
         List<Stored> summed = request.summed().stream()
                 .map(column -> projected.columns().get(query.output().get(column)))
                 .toList();
-        var totaller = new SlabTotaller(scans.apply(Optional.empty(), memory), morsels, projected, summed, grouping, by, memory);
+        var totaller = new SlabTotaller(
+                scans.apply(Optional.empty(), memory), morsels, projected, summed, grouping, by, memory);
         if (byClasses && allRows >= MANY_ROWS.value() && !askedForSums.getAndSet(true)) {
             totaller.askForSums();
         }
@@ -163,8 +159,8 @@ if (filled >= target) {
 
     @Override
     public Vector spell(int[] places) {
- return open.spell(places);
-}
+        return open.spell(places);
+    }
 
     @Override
     public Repeats repeats() {

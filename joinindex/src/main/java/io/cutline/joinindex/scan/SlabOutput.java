@@ -7,7 +7,6 @@ import io.cutline.shard.scan.BatchBuilder;
 import io.cutline.shard.scan.GivenCodes;
 import io.cutline.shard.scan.Scan;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /** Gives the rows of slabs to a sink, with their tags. For one thread. */

@@ -1,6 +1,5 @@
 package io.cutline.joinindex.scan;
 
-import io.cutline.joinindex.slab.SectionTotals;
 import io.cutline.core.cpu.Effort;
 import io.cutline.core.expr.SortKey;
 import io.cutline.core.memory.MemoryAccount;
@@ -8,6 +7,7 @@ import io.cutline.joinindex.build.ProjectedRows;
 import io.cutline.joinindex.slab.MaskTest;
 import io.cutline.joinindex.slab.Probe;
 import io.cutline.joinindex.slab.Rows;
+import io.cutline.joinindex.slab.SectionTotals;
 import io.cutline.joinindex.slab.SlabView;
 import io.cutline.joinindex.slab.Stored;
 import io.cutline.joinindex.slab.Wanted;

@@ -1,6 +1,5 @@
 package io.cutline.joinindex.scan;
 
-import io.cutline.joinindex.slab.SectionTotals;
 import io.cutline.core.data.Batch;
 import io.cutline.core.data.CodedText;
 import io.cutline.core.data.ObjectVector;
@@ -10,6 +9,7 @@ import io.cutline.core.data.VectorBuilder;
 import io.cutline.core.memory.MemoryAccount;
 import io.cutline.joinindex.build.ProjectedRows;
 import io.cutline.joinindex.slab.Probe;
+import io.cutline.joinindex.slab.SectionTotals;
 import io.cutline.joinindex.slab.Stored;
 import io.cutline.joinindex.slab.TagTable;
 import io.cutline.joinindex.slab.Tally;
@@ -100,8 +100,8 @@ final class SlabTotaller implements Totaller, SlabScan.Matches {
                     return Optional.empty();
                 }
             }
- tally.subtract(surplus);
-} catch (ArithmeticException _) {
+            tally.subtract(surplus);
+        } catch (ArithmeticException _) {
             return Optional.empty();
         }
         totals.drain(group -> group + TagTable.NO_TAG);
@@ -111,7 +111,11 @@ final class SlabTotaller implements Totaller, SlabScan.Matches {
     /** Says that running sums would serve it, if they would. */
     void askForSums() {
         if (sections != null) {
-            projected.wishes().askSummed(range.map(within -> within.column().field()), summed.stream().map(Stored::field).toList());
+            projected
+                    .wishes()
+                    .askSummed(
+                            range.map(within -> within.column().field()),
+                            summed.stream().map(Stored::field).toList());
         }
     }
 

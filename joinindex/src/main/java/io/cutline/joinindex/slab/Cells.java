@@ -1,18 +1,18 @@
 package io.cutline.joinindex.slab;
 
-import org.apache.lucene.internal.hppc.LongArrayList;
-import org.apache.lucene.internal.hppc.IntIntHashMap;
 import io.cutline.core.knob.Knob;
 import java.util.Arrays;
 import org.apache.lucene.internal.hppc.IntArrayList;
+import org.apache.lucene.internal.hppc.IntIntHashMap;
+import org.apache.lucene.internal.hppc.LongArrayList;
 import org.apache.lucene.util.ArrayUtil;
 
 /** The classes of one slab's slots. A <i>cell</i> is a stretch of slots of one class. Its {@link Listing} says who may change it. */
 final class Cells {
     /** Fewer rows are as soon read. */
- private static final Knob LEAST_ROWS_OF_SECTION = new Knob("cells.least_rows_of_section", 96, 1);
+    private static final Knob LEAST_ROWS_OF_SECTION = new Knob("cells.least_rows_of_section", 96, 1);
 
-/** The slots that stand for a member. */
+    /** The slots that stand for a member. */
     final GrowingBits listed = new GrowingBits();
 
     /** Those of them that have no rows of their own, so that the rows must be sought at their key's home. */
@@ -48,10 +48,10 @@ final class Cells {
             starts = ArrayUtil.grow(starts, count + 2);
             starts[count] = slot;
             earlierOfClass = ArrayUtil.grow(earlierOfClass, count + 1);
- earlierOfClass[count] = lastCellOfClass.getOrDefault(ofClass, -1);
- lastCellOfClass.put(ofClass, count);
- classes[count++] = ofClass;
- notePresent(ofClass);
+            earlierOfClass[count] = lastCellOfClass.getOrDefault(ofClass, -1);
+            lastCellOfClass.put(ofClass, count);
+            classes[count++] = ofClass;
+            notePresent(ofClass);
         }
         starts[count] = slot + 1;
         listed.add(slot);
@@ -64,7 +64,7 @@ final class Cells {
         if (present.word(ofClass >>> 6) == 0) {
             presentWords.add(ofClass >>> 6);
         }
-        
+
         present.add(ofClass);
     }
 
@@ -122,7 +122,9 @@ final class Cells {
                 int ofClass = word << 6 | Long.numberOfTrailingZeros(left);
                 int tag = choice.tagOfClass().applyAsInt(ofClass);
                 // Each link leads back, even if a change is under way.
-                for (int cell = lastCellOfClass.get(ofClass); cell >= 0; cell = Math.min(earlierOfClass[cell], cell - 1)) {
+                for (int cell = lastCellOfClass.get(ofClass);
+                        cell >= 0;
+                        cell = Math.min(earlierOfClass[cell], cell - 1)) {
                     chosen.add((long) cell << Integer.SIZE | tag);
                 }
             }
@@ -139,6 +141,10 @@ final class Cells {
     }
 
     long bytes() {
-        return 4L * (starts.length + classes.length + earlierOfClass.length) + lastCellOfClass.ramBytesUsed() + listed.bytes() + pointers.bytes() + present.bytes();
+        return 4L * (starts.length + classes.length + earlierOfClass.length)
+                + lastCellOfClass.ramBytesUsed()
+                + listed.bytes()
+                + pointers.bytes()
+                + present.bytes();
     }
 }

@@ -361,10 +361,10 @@ final class Listing {
         private final boolean atHome;
         private final Sought into;
         private int nextExcepted;
- private int slab;
+        private int slab;
 
-/** The slot and the tag of each member of the slab that is sought at its key's home. */
- private final IntArrayList detours = new IntArrayList();
+        /** The slot and the tag of each member of the slab that is sought at its key's home. */
+        private final IntArrayList detours = new IntArrayList();
 
         Finder(int[] excepted, boolean atHome, Sought into) {
             this.excepted = excepted;

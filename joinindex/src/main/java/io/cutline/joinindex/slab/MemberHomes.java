@@ -13,12 +13,12 @@ import java.util.function.LongConsumer;
 public final class MemberHomes {
     private static final int CHUNK_SIZE = 4096;
     private static final int UNUSED = -1;
- private static final int PAGE_BITS = 12;
+    private static final int PAGE_BITS = 12;
     private static final int PAGE_WORDS = (1 << PAGE_BITS) / Long.SIZE;
     private final Homes homes;
     private final LongConsumer charge;
     /** For each member, its home's bit in {@link #words}. */
- private final List<int[]> chunks = new ArrayList<>();
+    private final List<int[]> chunks = new ArrayList<>();
 
     /** By slab, its first page, and then one past the last. Each slab's last page is for what it cannot have rows of. */
     private final int[] firstPages;
@@ -47,10 +47,10 @@ public final class MemberHomes {
             firstPages[slab + 1] = firstPages[slab] + Math.ceilDiv(slots, 1 << PAGE_BITS) + 1;
         }
         pageBits = new int[firstPages[homes.slabs() + 1]];
- Arrays.fill(pageBits, UNUSED);
- for (int slab = 0; slab <= homes.slabs(); slab++) {
- pageBits[firstPages[slab + 1] - 1] = 0;
-}
+        Arrays.fill(pageBits, UNUSED);
+        for (int slab = 0; slab <= homes.slabs(); slab++) {
+            pageBits[firstPages[slab + 1] - 1] = 0;
+        }
     }
 
     /** Adds the members whose ids the bits of a word pick, from a position on. */
@@ -129,7 +129,8 @@ public final class MemberHomes {
     public void noteMatched(int slab, Wanted scanned) {
         for (int entry = 0; entry < scanned.count; entry++) {
             int block = scanned.blocks[entry];
-            words[(pageBits[firstPages[slab] + block / PAGE_WORDS] >>> 6) + block % PAGE_WORDS] = scanned.slots[entry] & ~scanned.open(entry);
+            words[(pageBits[firstPages[slab] + block / PAGE_WORDS] >>> 6) + block % PAGE_WORDS] =
+                    scanned.slots[entry] & ~scanned.open(entry);
         }
     }
 
@@ -141,7 +142,7 @@ public final class MemberHomes {
                 long members = 0;
                 for (int at = from, end = Math.min(chunk.length, from + Long.SIZE); at < end; at++) {
                     members |= (words[chunk[at] >>> 6] >>> chunk[at] & 1) << at;
-}
+                }
                 out.accept(first + from, members);
             }
             first += chunk.length;

@@ -1,15 +1,15 @@
 package io.cutline.joinindex.slab;
 
 import com.google.common.collect.Iterables;
-import java.util.stream.Stream;
-import java.util.List;
 import io.cutline.core.memory.ChildPool;
 import io.cutline.shard.column.Codes;
 import java.lang.foreign.MemorySegment;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
 /**
  * Rows in the order of their slots, and then of their names. There is no entry for a key: a block of 64 slots says which have rows
@@ -18,8 +18,8 @@ import java.util.concurrent.ConcurrentHashMap;
 final class Run {
     private static final int ROWS_AT_ONCE = 1024;
 
-/** Sums leave one part in this many of the pool for rewriting slabs. Beyond that they are empty until the next run. */
- private static final int SPARE_SHARE = 8;
+    /** Sums leave one part in this many of the pool for rewriting slabs. Beyond that they are empty until the next run. */
+    private static final int SPARE_SHARE = 8;
 
     /** Each row's home by a {@link Link}, plus one. 0 says nothing, since a key may get its home later. */
     record LinkedHomes(BitFields homes, NativeMemory memory) {}
@@ -152,11 +152,11 @@ final class Run {
     }
 
     /** Of some column, or null. */
- Ceilings anyCeilings() {
- return Iterables.getFirst(ceilings.values(), null);
-}
+    Ceilings anyCeilings() {
+        return Iterables.getFirst(ceilings.values(), null);
+    }
 
- private boolean lacksCeilings(Optional<Stored> column) {
+    private boolean lacksCeilings(Optional<Stored> column) {
         return !ceilings.containsKey(column) && (column.isEmpty() || table.codes(column.get()) != null);
     }
 
@@ -169,7 +169,9 @@ final class Run {
     /** Null unless it has them for all these columns. Otherwise the caller closes their memory. */
     RunningSums retainSums(Optional<Stored> by, List<Stored> columns) {
         for (Map.Entry<Aids.Summed, RunningSums> own : sums.entrySet()) {
-            if (own.getKey().by().equals(by) && own.getKey().columns().containsAll(columns) && own.getValue().memory.tryRetain()) {
+            if (own.getKey().by().equals(by)
+                    && own.getKey().columns().containsAll(columns)
+                    && own.getValue().memory.tryRetain()) {
                 return own.getValue();
             }
         }
@@ -177,22 +179,26 @@ final class Run {
     }
 
     private boolean lacks(Aids.Summed summed) {
-        return !sums.containsKey(summed) && Stream.concat(summed.by().stream(), summed.columns().stream()).allMatch(column -> table.codes(column) != null);
+        return !sums.containsKey(summed)
+                && Stream.concat(summed.by().stream(), summed.columns().stream())
+                        .allMatch(column -> table.codes(column) != null);
     }
 
     boolean has(Aids aids) {
         return aids.filtered().stream().allMatch(column -> table.codes(column) == null || planes.containsKey(column))
                 && aids.links().stream().allMatch(link -> table.codes(link.column()) == null || links.containsKey(link))
                 && aids.ranked().stream().noneMatch(this::lacksCeilings)
-                && aids.summed().stream().noneMatch(this::lacks) && aids.summed().containsAll(sums.keySet()) && aids.links().containsAll(links.keySet());
+                && aids.summed().stream().noneMatch(this::lacks)
+                && aids.summed().containsAll(sums.keySet())
+                && aids.links().containsAll(links.keySet());
     }
 
     /**
- * Makes the aids that it lacks, and frees the links and sums that are not among them. The caller has retained its memory.
- *
- * @param cells of its slots. Null if it is to have no sums
- */
- void add(Aids aids, Cells cells, ChildPool pool, Runnable checkpoint) {
+     * Makes the aids that it lacks, and frees the links and sums that are not among them. The caller has retained its memory.
+     *
+     * @param cells of its slots. Null if it is to have no sums
+     */
+    void add(Aids aids, Cells cells, ChildPool pool, Runnable checkpoint) {
 
         for (Stored column : aids.filtered()) {
             if (table.codes(column) != null && !planes.containsKey(column)) {
@@ -213,7 +219,9 @@ final class Run {
         for (Aids.Summed summed : aids.summed()) {
             if (lacks(summed)) {
                 boolean hasRoom = pool.usedBytes() < pool.allowanceBytes() - pool.allowanceBytes() / SPARE_SHARE;
- sums.put(summed, RunningSums.of(this, summed, hasRoom ? cells.sectionsOf(this) : new int[0], pool, checkpoint));
+                sums.put(
+                        summed,
+                        RunningSums.of(this, summed, hasRoom ? cells.sectionsOf(this) : new int[0], pool, checkpoint));
             }
         }
         sums.keySet().stream().filter(summed -> !aids.summed().contains(summed)).forEach(this::drop);
@@ -268,17 +276,19 @@ final class Run {
     }
 
     void dropSums() {
- sums.keySet().forEach(this::drop);
-}
+        sums.keySet().forEach(this::drop);
+    }
 
-/** Frees the aids that have memory of their own. */
- void dropAids() {
- dropSums();
+    /** Frees the aids that have memory of their own. */
+    void dropAids() {
+        dropSums();
         links.keySet().forEach(this::drop);
     }
 
     long bytes() {
-        return memory.bytes() + sums.values().stream().mapToLong(own -> own.memory.bytes()).sum() + links.values().stream()
+        return memory.bytes()
+                + sums.values().stream().mapToLong(own -> own.memory.bytes()).sum()
+                + links.values().stream()
                         .mapToLong(homes -> homes.memory().bytes())
                         .sum();
     }
@@ -286,6 +296,6 @@ final class Run {
     /** Its slab calls this once. Scans that have retained its memory read on. */
     void release() {
         dropAids();
- memory.close();
+        memory.close();
     }
 }

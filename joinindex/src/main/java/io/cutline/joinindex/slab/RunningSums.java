@@ -27,7 +27,8 @@ final class RunningSums {
     /** Null if the rows are in no order. */
     final PackedColumn order;
 
-    // By section: its slots and rows, each from one up to another, and how many of those have a value in the order's column.
+    // By section: its slots and rows, each from one up to another, and how many of those have a value in the order's
+    // column.
     final int[] firstSlots;
     final int[] slotLimits;
     final int[] firstRows;
@@ -79,8 +80,11 @@ final class RunningSums {
         Table table = run.table();
         boolean mayOverflow = summed.columns().stream()
                 .map(table::codes)
-                .anyMatch(column -> Math.max(Math.abs((double) column.min()), Math.abs((double) column.max())) * table.size() >= 0x1p62);
-        var made = new RunningSums(run, summed.by().map(table::codes).orElse(null), mayOverflow ? new int[0] : sections, pool);
+                .anyMatch(column ->
+                        Math.max(Math.abs((double) column.min()), Math.abs((double) column.max())) * table.size()
+                                >= 0x1p62);
+        var made = new RunningSums(
+                run, summed.by().map(table::codes).orElse(null), mayOverflow ? new int[0] : sections, pool);
         try {
             if (made.order != null) {
                 made.sort(checkpoint);

@@ -23,7 +23,7 @@ public final class SectionTotals {
     private int[] sections = {};
     private int[] groups = {};
     private int[] starts = {};
- private int[] ends = {};
+    private int[] ends = {};
     private int count;
 
     // Rows that are yet to be tested and tallied.
@@ -73,7 +73,7 @@ public final class SectionTotals {
      * Empty unless the run has such sums, and the scan reads all its shards.
      *
      * @param wanted sections are found only as far as it is sorted
- * @param mostGroups a section whose group would not be below this is left to be read
+     * @param mostGroups a section whose group would not be below this is left to be read
      */
     public Optional<Remainder> total(SlabView view, Wanted wanted, Optional<Range> range, int mostGroups) {
         sums = view.run.table().present().stream().allMatch(sight::has)
@@ -136,7 +136,9 @@ public final class SectionTotals {
     private static int prevailingCode(Wanted wanted, long[] left, int firstEntry, int from, int to) {
         int code = -1;
         int lead = 0;
-        for (int entry = firstEntry; entry < wanted.count && wanted.blocks[entry] << 6 < to && wanted.blocks[entry] >= from >>> 6; entry++) {
+        for (int entry = firstEntry;
+                entry < wanted.count && wanted.blocks[entry] << 6 < to && wanted.blocks[entry] >= from >>> 6;
+                entry++) {
             int slots = Long.bitCount(left[entry] & BitRanges.within(wanted.blocks[entry], from, to));
             lead += wanted.codes[entry] == code ? slots : -slots;
             if (lead < 0) {
@@ -213,17 +215,18 @@ public final class SectionTotals {
     private void takeEnded() {
         for (int i = 0; i < count; i++) {
             int group = groups[i];
-            slab.runEnds.forEachEnded(sums.firstRows[sections[i]], sums.rowLimits[sections[i]], sight, (word, ended) -> {
-                for (long left = ended; left != 0; left &= left - 1) {
-                    rows[pending] = word << 6 | Long.numberOfTrailingZeros(left);
-                    rowGroups[pending++] = group;
-                }
-                if (pending >= ROWS_AT_ONCE) {
- takeThoseInRange();
-}
-});
-}
- takeThoseInRange();
+            slab.runEnds.forEachEnded(
+                    sums.firstRows[sections[i]], sums.rowLimits[sections[i]], sight, (word, ended) -> {
+                        for (long left = ended; left != 0; left &= left - 1) {
+                            rows[pending] = word << 6 | Long.numberOfTrailingZeros(left);
+                            rowGroups[pending++] = group;
+                        }
+                        if (pending >= ROWS_AT_ONCE) {
+                            takeThoseInRange();
+                        }
+                    });
+        }
+        takeThoseInRange();
     }
 
     private void takeThoseInRange() {
@@ -239,12 +242,12 @@ public final class SectionTotals {
             }
         }
         visited += pending - kept;
- pending = kept;
- tally(taken);
-}
+        pending = kept;
+        tally(taken);
+    }
 
- private void tally(Tally into) {
- into.addRows(slab.run.table(), rows, rowGroups, pending);
+    private void tally(Tally into) {
+        into.addRows(slab.run.table(), rows, rowGroups, pending);
         Effort.spend((long) Long.BYTES * pending);
         visited += pending;
         pending = 0;

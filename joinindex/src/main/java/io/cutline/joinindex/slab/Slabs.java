@@ -301,7 +301,11 @@ public final class Slabs implements AutoCloseable {
             cache.takeBack(heapBytes);
         }
         try {
-            tryAdd(rewrite.aids(), run, relayout == null ? homes.cells(number) : Optional.of(relayout.cells()), rewrite.checkpoint());
+            tryAdd(
+                    rewrite.aids(),
+                    run,
+                    relayout == null ? homes.cells(number) : Optional.of(relayout.cells()),
+                    rewrite.checkpoint());
         } catch (RuntimeException | Error e) {
             run.release();
             throw e;
@@ -486,7 +490,9 @@ public final class Slabs implements AutoCloseable {
     }
 
     public boolean have(Aids aids) {
-        return IntStream.range(0, count()).allMatch(slab -> slabs.get(slab) == null || slabs.get(slab).run().has(possible(aids, homes.cells(slab))));
+        return IntStream.range(0, count())
+                .allMatch(slab ->
+                        slabs.get(slab) == null || slabs.get(slab).run().has(possible(aids, homes.cells(slab))));
     }
 
     private static Aids possible(Aids aids, Optional<Cells> cells) {
@@ -509,8 +515,8 @@ public final class Slabs implements AutoCloseable {
     }
 
     private boolean tryAdd(Aids aids, Run run, Optional<Cells> cells, Runnable checkpoint) {
- try {
- run.add(possible(aids, cells), cells.orElse(null), pool, checkpoint);
+        try {
+            run.add(possible(aids, cells), cells.orElse(null), pool, checkpoint);
             return true;
         } catch (NoRoomException _) {
             return false;
@@ -518,10 +524,10 @@ public final class Slabs implements AutoCloseable {
     }
 
     public void dropSums() {
- written().forEach(slab -> slab.run().dropSums());
-}
+        written().forEach(slab -> slab.run().dropSums());
+    }
 
-/** What the writes since the runs take of the heap. */
+    /** What the writes since the runs take of the heap. */
     public long followedBytes() {
         return written().mapToLong(Slab::heapBytes).sum();
     }

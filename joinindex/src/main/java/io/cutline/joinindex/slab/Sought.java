@@ -31,7 +31,7 @@ public final class Sought {
     private final LongConsumer charge;
     private final Wanted[] bySlab;
     private long unchargedBytes;
- private MemberHomes memberHomes;
+    private MemberHomes memberHomes;
 
     // The members whose homes are yet to be looked up.
     private final int[] ids = new int[MEMBERS_AT_ONCE];
@@ -71,15 +71,20 @@ public final class Sought {
      */
     public Sought addNumbers(IndexJoin join, List<LearntNumbers> learnt, int from, int to) {
         Opener opener = new Opener();
- forEachWord(join, learnt, from, to, opener);
- opener.lookUpWords();
-return finish();
+        forEachWord(join, learnt, from, to, opener);
+        opener.lookUpWords();
+        return finish();
     }
 
     /** As {@link #addNumbers}, for a scan that asks only which members have rows. */
     public Sought addHomesOf(IndexJoin join, List<LearntNumbers> learnt, int from, int to) {
         memberHomes = new MemberHomes(homes, charge);
-        forEachWord(join, learnt, from, to, (idOfNumber, block, keys, _, _) -> memberHomes.add(idOfNumber, block << 6, keys));
+        forEachWord(
+                join,
+                learnt,
+                from,
+                to,
+                (idOfNumber, block, keys, _, _) -> memberHomes.add(idOfNumber, block << 6, keys));
         memberHomes.seek(this);
         return finish();
     }
@@ -105,7 +110,9 @@ return finish();
                 set.forEach((block, keys, code) -> {
                     int first = place[0];
                     place[0] += Long.bitCount(keys);
-                    long some = first >= from && place[0] <= to ? keys : lowest(keys, to - first) & ~lowest(keys, from - first);
+                    long some = first >= from && place[0] <= to
+                            ? keys
+                            : lowest(keys, to - first) & ~lowest(keys, from - first);
                     if (some != 0) {
                         out.add(idOfNumber, block, some, codeBase + code, Math.max(first, from));
                     }
@@ -126,9 +133,9 @@ return finish();
 
     /** Reads sets a word at a time. Numbers that are neighbours mostly have homes that are, so their bits are only shifted. */
     private final class Opener implements Words, AddressTable.Stretches {
- private int[] idOfNumber;
+        private int[] idOfNumber;
 
-// The words that are yet to be looked up. Their codes and first places are where those of single members would
+        // The words that are yet to be looked up. Their codes and first places are where those of single members would
         // be.
         private final int[] blocks = new int[WORDS_AT_ONCE];
         private final long[] words = new long[WORDS_AT_ONCE];
@@ -136,6 +143,7 @@ return finish();
         private int current;
 
         @Override
+        @SuppressWarnings("ReferenceEquality")
         public void add(int[] ofSet, int block, long keys, int code, int firstPlace) {
             if (count == WORDS_AT_ONCE || ofSet != idOfNumber) {
                 lookUpWords();

@@ -100,7 +100,7 @@ public final class Tally {
             for (int cell = stride * group; cell < stride * (group + 1); cell++) {
                 cells[cell] = Math.subtractExact(cells[cell], other.cells[cell]);
             }
-            });
+        });
         // Whole strides and the rows that correct them may come to nothing.
         for (int word = 0; word < used.length; word++) {
             for (long left = used[word]; left != 0; left &= left - 1) {

@@ -1,12 +1,10 @@
 package io.cutline.joinindex.slab;
 
-import java.util.ArrayList;
-import java.util.List;
 import io.cutline.shard.join.NoRoomException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicLongArray;
-import java.util.stream.IntStream;
 
 /**
  * What a scan wants of one slab, as <i>entries</i>: some slots of one block, for members that have one code and, if those matter,
@@ -16,9 +14,9 @@ public final class Wanted {
     private static final int BYTES_PER_ENTRY = 20;
 
     /** There are so many levels of {@link Ceilings}. */
- public static final int LEVELS = Ceilings.UNBOUNDED + 1;
+    public static final int LEVELS = Ceilings.UNBOUNDED + 1;
 
- private static final int MOST_ENTRIES = 1 << 25;
+    private static final int MOST_ENTRIES = 1 << 25;
     private static final int FEW_STRAYS_SHARE = 4;
     private static final int BLOCKS_PER_DENSE_ENTRY = 16;
 
@@ -36,9 +34,9 @@ public final class Wanted {
     private final boolean keepsPlaces;
 
     /** So many of the first entries are in the order of their blocks. */
- private int inOrder;
+    private int inOrder;
 
-/** Every entry's block is below this. */
+    /** Every entry's block is below this. */
     private int blockLimit;
 
     /** By block, its last entry plus one. Null unless entries are dense, and can be merged. */
@@ -58,8 +56,8 @@ public final class Wanted {
         }
         int bytes = count == blocks.length ? resize(2 * count + 16) : 0;
         inOrder += inOrder == count && block + 1 >= blockLimit ? 1 : 0;
- blocks[count] = block;
- slots[count] = some;
+        blocks[count] = block;
+        slots[count] = some;
         codes[count] = code;
         firstPlaces[count++] = firstPlace;
         blockLimit = Math.max(blockLimit, block + 1);
@@ -70,7 +68,7 @@ public final class Wanted {
     }
 
     private int resize(int wanted) {
- int before = blocks.length;
+        int before = blocks.length;
         if (count >= MOST_ENTRIES) {
             throw new NoRoomException();
         }
@@ -98,8 +96,8 @@ public final class Wanted {
         lastOfBlock = null;
         boolean dense = count >= blockLimit / BLOCKS_PER_DENSE_ENTRY;
         if (inOrder < count && (always || dense)) {
- reorder(dense && count - inOrder > count / FEW_STRAYS_SHARE ? positionsByCounting() : positionsByMerging());
- inOrder = count;
+            reorder(dense && count - inOrder > count / FEW_STRAYS_SHARE ? positionsByCounting() : positionsByMerging());
+            inOrder = count;
         }
     }
 
@@ -217,7 +215,7 @@ public final class Wanted {
         same.firstPlaces = firstPlaces;
         same.count = count;
         same.blockLimit = blockLimit;
- same.inOrder = inOrder;
+        same.inOrder = inOrder;
         same.done = done == null ? null : done.clone();
         return same;
     }
@@ -343,7 +341,8 @@ public final class Wanted {
     /** Gives the members whose slots have at least this level, and leaves them out here. */
     public Wanted takeFromLevel(SlabView slab, int level) {
         long[] heavy = new long[count];
-        Optional.ofNullable(slab.run.anyCeilings()).ifPresent(ceilings -> ceilings.reaching(blocks, count, level, heavy));
+        Optional.ofNullable(slab.run.anyCeilings())
+                .ifPresent(ceilings -> ceilings.reaching(blocks, count, level, heavy));
         Wanted taken = withPlaces(heavy);
         for (int entry = 0; entry < count && taken.count > 0; entry++) {
             leaveOut(entry, heavy[entry]);
@@ -437,7 +436,7 @@ public final class Wanted {
             some.firstPlaces = Arrays.copyOfRange(firstPlaces, from, to);
             some.done = done == null ? null : Arrays.copyOfRange(done, from, to);
             some.count = to - from;
- some.inOrder = some.count;
+            some.inOrder = some.count;
             some.blockLimit = blocks[to - 1] + 1;
             all.add(some);
         }

@@ -191,9 +191,12 @@ final class JoinIndexBenchmark {
         }
         timed("the aids", () -> {
             for (Kind kind : List.of(Kind.TOP, Kind.SPEND)) {
- Request first = requests.stream().filter(request -> request.query().kind() == kind).findFirst().orElseThrow();
- IntStream.range(0, Boolean.getBoolean("unsummed") ? 1 : 20).forEach(_ -> answer(first));
-}
+                Request first = requests.stream()
+                        .filter(request -> request.query().kind() == kind)
+                        .findFirst()
+                        .orElseThrow();
+                IntStream.range(0, Boolean.getBoolean("unsummed") ? 1 : 20).forEach(_ -> answer(first));
+            }
             demand.keeper.aid(crew);
             return slabs;
         });

@@ -41,8 +41,12 @@ class ClassLayoutTest {
     private static Tuning.Applied tuned(RandomGenerator random) {
         return Tuning.apply(Tuning.of(
                 Map.of(
-                        "slabs.most_rows_of_moved_key", 2 << random.nextInt(7),
-                        "cells.least_rows_of_section", 1 << random.nextInt(5), "homes.keys_per_copy", 1 << random.nextInt(6)),
+                        "slabs.most_rows_of_moved_key",
+                        2 << random.nextInt(7),
+                        "cells.least_rows_of_section",
+                        1 << random.nextInt(5),
+                        "homes.keys_per_copy",
+                        1 << random.nextInt(6)),
                 _ -> false));
     }
 
@@ -107,7 +111,8 @@ class ClassLayoutTest {
 
     @Test
     void joinsAreRightBesideAWriterAChangingOriginAndRewrites() throws Exception {
-        try (Tuning.Applied _ = Tuning.apply(Tuning.of(Map.of("slabs.most_rows_of_moved_key", 16, "cells.least_rows_of_section", 4), _ -> false));
+        try (Tuning.Applied _ = Tuning.apply(Tuning.of(
+                        Map.of("slabs.most_rows_of_moved_key", 16, "cells.least_rows_of_section", 4), _ -> false));
                 ModelledSlabs model = new ModelledSlabs(new SplittableRandom(1), 400, 20, 4, 2000);
                 ExecutorService threads = Executors.newCachedThreadPool()) {
             AtomicInteger answered = new AtomicInteger();
@@ -142,8 +147,8 @@ class ClassLayoutTest {
                     .toList();
             for (Future<Object> loop : threads.invokeAll(loops)) {
                 loop.get();
-}
- assertThat(model.sectionsUsed).hasPositiveValue();
+            }
+            assertThat(model.sectionsUsed).hasPositiveValue();
         }
     }
 

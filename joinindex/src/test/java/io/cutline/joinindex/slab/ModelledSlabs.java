@@ -1,14 +1,8 @@
 package io.cutline.joinindex.slab;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BiFunction;
-import java.util.function.Predicate;
-import io.cutline.core.data.Column;
-import java.util.TreeMap;
-import java.util.UUID;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutline.core.data.Column;
 import io.cutline.core.data.Type;
 import io.cutline.core.memory.ChildPool;
 import io.cutline.core.memory.MemoryPool;
@@ -23,6 +17,12 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -32,7 +32,7 @@ import java.util.stream.IntStream;
  */
 final class ModelledSlabs implements AutoCloseable {
     private static final long NEVER = Long.MAX_VALUE;
- private static final int MOST_TAGS = 3;
+    private static final int MOST_TAGS = 3;
 
     /** Its sequence number is its position among the writes, of which a delete is a row without a key. */
     private static final class Row {
@@ -68,7 +68,9 @@ final class ModelledSlabs implements AutoCloseable {
     private final Aids aids = new Aids(
             Set.of(time),
             Set.of(Optional.of(amount), Optional.empty()),
-            Set.of(new Aids.Summed(Optional.of(time), Set.of(amount)), new Aids.Summed(Optional.empty(), Set.of(amount))),
+            Set.of(
+                    new Aids.Summed(Optional.of(time), Set.of(amount)),
+                    new Aids.Summed(Optional.empty(), Set.of(amount))),
             Set.of());
     private final int timeBits;
     private final int nullsPerThousand;
@@ -77,9 +79,9 @@ final class ModelledSlabs implements AutoCloseable {
     private final int classCount;
 
     /** How often running sums have spared some of a slab from being read. */
- final AtomicInteger sectionsUsed = new AtomicInteger();
+    final AtomicInteger sectionsUsed = new AtomicInteger();
 
- volatile PlainClasses origin;
+    volatile PlainClasses origin;
     Slabs slabs;
     private volatile long followed;
     private volatile long floor;
@@ -90,8 +92,8 @@ final class ModelledSlabs implements AutoCloseable {
     ModelledSlabs(RandomGenerator random, int keys, int classCount, int orderedSlabs, int loadedRows) {
         this.keys = keys;
         this.classCount = classCount;
- timeBits = List.of(2, 12, 62).get(random.nextInt(3));
- nullsPerThousand = List.of(0, 5, 200).get(random.nextInt(3));
+        timeBits = List.of(2, 12, 62).get(random.nextInt(3));
+        nullsPerThousand = List.of(0, 5, 200).get(random.nextInt(3));
         origin = new PlainClasses(
                 IntStream.range(0, keys).mapToObj(_ -> anyMembers(random)).toArray(int[][]::new), classCount);
         // The origin changes while its keys are being laid out.
@@ -100,7 +102,7 @@ final class ModelledSlabs implements AutoCloseable {
         LooseRows loaded = new LooseRows(columns);
         for (int row = 0; row < loadedRows; row++) {
             rows.add(anyRow(random));
- rows.getLast().addTo(loaded, row);
+            rows.getLast().addTo(loaded, row);
         }
         followed = loadedRows - 1L;
         floor = followed;
@@ -266,11 +268,10 @@ final class ModelledSlabs implements AutoCloseable {
             meanwhile.run();
             assertThat(pairs(found, sight)).isEqualTo(plainPairs(members, tagOfClass, seqNo));
             checkTotals(found, sight, plainPairs(members, tagOfClass, seqNo), random);
- if (way == 1) {
- checkCeilings(found, sight, plainPairs(members, tagOfClass, seqNo), random);
+            if (way == 1) {
+                checkCeilings(found, sight, plainPairs(members, tagOfClass, seqNo), random);
                 found.sought().firstsFrom(0);
- assertThat(pairs(found, sight).stream()
-                                .map(List::getFirst))
+                assertThat(pairs(found, sight).stream().map(List::getFirst))
                         .as("each row once")
                         .containsExactlyElementsOf(plainPairs(members, tagOfClass, seqNo).stream()
                                 .map(List::getFirst)
@@ -315,16 +316,28 @@ final class ModelledSlabs implements AutoCloseable {
             if (wanted != null) {
                 wanted = wanted.fresh();
                 wanted.sort(random.nextBoolean());
-                var left = sections.total(view, wanted, range, MOST_TAGS + 1).orElse(new SectionTotals.Remainder(wanted, wanted.none()));
+                var left = sections.total(view, wanted, range, MOST_TAGS + 1)
+                        .orElse(new SectionTotals.Remainder(wanted, wanted.none()));
                 sectionsUsed.addAndGet(left.rest().rowsIn(view) < wanted.rowsIn(view) ? 1 : 0);
                 probe.tail(view, wanted, into(added, view.tailRows(), wanted, passes));
-                probe.run(view, left.rest(), List.of(), Probe.Detail.CODES, into(added, view.runRows(), left.rest(), passes));
-                probe.run(view, left.surplus(), List.of(), Probe.Detail.CODES, into(taken, view.runRows(), left.surplus(), passes));
+                probe.run(
+                        view,
+                        left.rest(),
+                        List.of(),
+                        Probe.Detail.CODES,
+                        into(added, view.runRows(), left.rest(), passes));
+                probe.run(
+                        view,
+                        left.surplus(),
+                        List.of(),
+                        Probe.Detail.CODES,
+                        into(taken, view.runRows(), left.surplus(), passes));
             }
         }
         added.subtract(taken);
         Map<Integer, List<Long>> found = new TreeMap<>();
-        added.drain(group -> found.put(group - 1, List.of(added.rows(group), added.count(group, 0), added.sum(group, 0))));
+        added.drain(
+                group -> found.put(group - 1, List.of(added.rows(group), added.count(group, 0), added.sum(group, 0))));
         assertThat(found).as("the totals within %s", range).isEqualTo(expected);
     }
 
@@ -358,7 +371,8 @@ final class ModelledSlabs implements AutoCloseable {
             sorted.sort(true);
             return sorted.above(above, counts ? Optional.empty() : Optional.of(amount), view);
         });
-        assertThat(found.stream().filter(matters).toList()).isEqualTo(pairs.stream().filter(matters).toList());
+        assertThat(found.stream().filter(matters).toList())
+                .isEqualTo(pairs.stream().filter(matters).toList());
     }
 
     private static Sought byKeys(Homes homes, int[][] members, int[] tagOfClass) {
@@ -376,14 +390,15 @@ final class ModelledSlabs implements AutoCloseable {
     }
 
     /** Each is a row's sequence number, its key and a tag. Sorted. */
-    private static List<List<Integer>> pairs(Slabs.Held held, Sight sight, BiFunction<SlabView, Wanted, Wanted> narrowed) {
+    private static List<List<Integer>> pairs(
+            Slabs.Held held, Sight sight, BiFunction<SlabView, Wanted, Wanted> narrowed) {
         List<List<Integer>> pairs = new ArrayList<>();
         Probe probe = new Probe(sight, 512);
         for (int slab = 0; slab < held.views().length; slab++) {
             SlabView view = held.views()[slab];
             if (view != null) {
- Wanted wanted = narrowed.apply(view, held.sought().of(slab));
- probe.tail(view, wanted, into(pairs, view.tailRows(), wanted));
+                Wanted wanted = narrowed.apply(view, held.sought().of(slab));
+                probe.tail(view, wanted, into(pairs, view.tailRows(), wanted));
                 probe.run(view, wanted, List.of(), Probe.Detail.MEMBERS, into(pairs, view.runRows(), wanted));
             }
         }

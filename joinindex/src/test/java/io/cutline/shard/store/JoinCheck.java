@@ -136,7 +136,7 @@ record JoinCheck(ScanSpec spec, List<Drawn> joins, int from, int to) {
             assertThat(Values.key(keys.get(i))).isEqualTo(Values.key(keyAt(places[i])));
         }
         if (!driving().givesPlaces() || givesMembers()) {
- return;
+            return;
         }
         Map<Object, Integer> firsts = new HashMap<>();
         int[] repeats = IntStream.range(from, to)
