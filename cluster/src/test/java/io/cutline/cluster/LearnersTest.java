@@ -1,5 +1,7 @@
 package io.cutline.cluster;
 
+import java.util.Set;
+
 import static io.cutline.cluster.TestCluster.eventually;
 import static io.cutline.cluster.TestCluster.name;
 import static io.cutline.cluster.TestCluster.throughout;
@@ -80,6 +82,25 @@ class LearnersTest {
     }
 
     @Test
+void aNodeThatWishesForASmallIndexReadsItUntilItNoLongerDoes() throws IOException {
+try (TestCluster cluster = new TestCluster(root, 3).start(0, 1, 2, 3)) {
+cluster.awaitGreen();
+cluster.createIndex("a", 1, 2);
+cluster.write("a", 20);
+int guest = IntStream.range(0, 4).filter(node -> !group(cluster).isOn(TestCluster.name(node))).findAny().orElseThrow();
+
+cluster.node(guest).catalog().wishFor(Set.of(cluster.state().requireIndex("a").uuid()));
+eventually().until(() -> group(cluster).readers().contains(TestCluster.name(guest)));
+cluster.awaitGreen();
+cluster.write("a", 20);
+eventually().until(() -> readable(cluster, guest).equals(Optional.of(40L)));
+
+cluster.node(guest).catalog().wishFor(Set.of());
+awaitReplicas(cluster, 3, 0);
+}
+}
+
+@Test
     void aDiskFromWhileTheLastOtherVoterWasRemovedDoesNotLeadAloneLater() throws IOException {
         try (TestCluster cluster = new TestCluster(root, 3).start(0, 1, 2)) {
             cluster.awaitGreen();

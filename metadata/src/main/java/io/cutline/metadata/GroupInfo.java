@@ -252,7 +252,12 @@ public record GroupInfo(
                 id, firstShard, shardCount, members, target, abandoned, changed, started, rescue, generation);
     }
 
-    GroupInfo inGeneration(long next) {
+    /** As it is for all that counts or places replicas. */
+public GroupInfo withoutGuests() {
+return learners.guests().isEmpty() ? this : withLearners(learners.withoutGuests());
+}
+
+GroupInfo inGeneration(long next) {
         return new GroupInfo(id, firstShard, shardCount, members, target, abandoned, learners, started, rescue, next);
     }
 }

@@ -1,5 +1,8 @@
 package io.cutline.metadata;
 
+import java.util.Set;
+import java.util.UUID;
+
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -69,7 +72,10 @@ public interface MetadataView {
         return sync().exceptionallyCompose(failure -> holdsLease() ? sync() : CompletableFuture.failedFuture(failure));
     }
 
-    /** In plain words, why a node without its write lease refuses. */
+    /** Says which indices this node would like a replica of, for its own queries. It stands until the next call, and may be ignored. */
+default void wishFor(Set<UUID> indices) {}
+
+/** In plain words, why a node without its write lease refuses. */
     static String describeLapse(String node) {
         return "node %s has not heard from the metadata's leader for too long, so its lease has lapsed".formatted(node);
     }

@@ -226,8 +226,9 @@ final class Diagnosis {
                     what
                             + ": the leader has yet to show that it has every write that cuts have held or nodes have witnessed. Bring the metadata back, if it is away");
         }
-        if (group.readers().size() < wanted) {
-            lesser.add("%s: %d of %d replicas".formatted(what, group.readers().size(), wanted));
+        int replicas = group.withoutGuests().readers().size();
+if (replicas < wanted) {
+lesser.add("%s: %d of %d replicas".formatted(what, replicas, wanted));
         }
         examine(what, group, group.members(), group.target());
         examine(what, group, group.learners().members(), group.learners().target());

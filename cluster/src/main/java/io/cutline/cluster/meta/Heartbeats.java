@@ -1,5 +1,7 @@
 package io.cutline.cluster.meta;
 
+import java.util.Collections;
+
 import com.google.common.collect.Maps;
 import io.cutline.cluster.disk.DiskRoom;
 import io.cutline.cluster.placement.Disks;
@@ -30,6 +32,7 @@ final class Heartbeats {
     private final Map<String, Beat> beats = new HashMap<>();
     private final Map<String, DiskRoom> rooms = new HashMap<>();
     private final Map<String, Set<UUID>> stalled = new HashMap<>();
+private final Map<String, Set<UUID>> wishes = new HashMap<>();
     private final Map<String, Map<UUID, Long>> failingMillis = new HashMap<>();
     private final Map<String, Long> lastFailingNanos = new HashMap<>();
     private final long electedNanos;
@@ -60,6 +63,7 @@ final class Heartbeats {
 
     void heard(MetadataCalls.Poll poll, long nowNanos) {
         stalled.put(poll.node().name(), poll.stalled());
+wishes.put(poll.node().name(), poll.wishes());
         failingMillis.put(poll.node().name(), poll.failingMillis());
         poll.room().ifPresent(room -> rooms.put(poll.node().name(), room));
         beats.put(
@@ -186,7 +190,12 @@ final class Heartbeats {
         return new Disks(Rooms.low(rooms(state)), failing);
     }
 
-    /** What the nodes that are listed as up last said of their disks. */
+    /** The indices that each node last wished a replica of. */
+Map<String, Set<UUID>> wishes() {
+return Collections.unmodifiableMap(wishes);
+}
+
+/** What the nodes that are listed as up last said of their disks. */
     Map<String, DiskRoom> rooms(ClusterState state) {
         return Map.copyOf(Maps.filterKeys(rooms, state::isUp));
     }

@@ -90,6 +90,7 @@ public final class MetadataClient implements MetadataView {
     private int nameRefusals;
     private volatile Optional<DiskRoom> room = Optional.empty();
     private volatile Set<UUID> stalled = Set.of();
+private volatile Set<UUID> wishes = Set.of();
     private volatile Map<UUID, Long> failingMillis = Map.of();
     private volatile List<String> shunned = List.of();
 
@@ -547,8 +548,7 @@ public final class MetadataClient implements MetadataView {
                                 hasSlowDisk.getAsBoolean(),
                                 Optional.of(witness()),
                                 room,
-                                stalled,
-                                failingMillis),
+                                stalled, failingMillis, wishes),
                         timeout)
                 .thenComposeAsync(
                         answer -> {
@@ -646,7 +646,12 @@ public final class MetadataClient implements MetadataView {
         room = measured;
     }
 
-    public Optional<DiskRoom> reportedRoom() {
+    @Override
+public void wishFor(Set<UUID> indices) {
+wishes = indices;
+}
+
+public Optional<DiskRoom> reportedRoom() {
         return room;
     }
 

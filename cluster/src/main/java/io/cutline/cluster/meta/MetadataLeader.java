@@ -1,5 +1,8 @@
 package io.cutline.cluster.meta;
 
+import io.cutline.cluster.disk.DiskRoom;
+import io.cutline.cluster.placement.Guests;
+
 import io.cutline.cluster.placement.Destinations;
 import io.cutline.cluster.placement.Disks;
 import io.cutline.cluster.placement.Outages;
@@ -398,7 +401,8 @@ final class MetadataLeader {
             return Optional.of(announced(replacements));
         }
         disks = heartbeats.disks(rebuildAfter, state, now);
-        PlanInput input = new PlanInput(
+        Map<String, DiskRoom> rooms = heartbeats.rooms(state);
+PlanInput input = new PlanInput(
                 state.version(),
                 new PlacementPlanner.Conditions(
                         heartbeats.goneFor(rebuildAfter, absences, state, now),
@@ -406,17 +410,18 @@ final class MetadataLeader {
                                 state, heartbeats.goneFor(NodeSetting.ZONE_WAIT.time(), absences, state, now), now),
                         doubtful,
                         starved,
-                        Rooms.thatMatter(heartbeats.rooms(state)),
+                        Rooms.thatMatter(rooms),
                         heartbeats.stalledGroups(state),
                         disks));
-        List<GroupChange> changes =
-                needsNoPlan.equals(Optional.of(input)) ? List.of() : plan(state, input.conditions());
-        if (changes.isEmpty()) {
-            needsNoPlan = Optional.of(input);
-            return Optional.empty();
-        }
-        return Optional.of(announced(changes));
-    }
+        Guests guests = new Guests(state, input.conditions(), heartbeats.wishes(), rooms);
+List<GroupChange> changes = guests.departures();
+if (changes.isEmpty() && !needsNoPlan.equals(Optional.of(input))) {
+changes = plan(state, input.conditions());
+needsNoPlan = changes.isEmpty() ? Optional.of(input) : needsNoPlan;
+}
+changes = changes.isEmpty() ? guests.arrivals() : changes;
+return changes.isEmpty() ? Optional.empty() : Optional.of(announced(changes));
+}
 
     private static Command announced(List<GroupChange> changes) {
         changes.forEach(change -> LOG.info(
@@ -435,7 +440,7 @@ final class MetadataLeader {
     private List<GroupChange> plan(ClusterState state, PlacementPlanner.Conditions conditions) {
         Map<String, NodeInfo> nodes = new TreeMap<>(state.nodes());
         nodes.replaceAll((name, node) -> conditions.gone().contains(name) && !node.draining() ? node.asDown() : node);
-        List<GroupChange> changes = PlacementPlanner.plan(state.withNodes(nodes), conditions, destinations, random);
+        List<GroupChange> changes = Guests.hiddenFrom(plain -> PlacementPlanner.plan(plain, conditions, destinations, random), state.withNodes(nodes));
         return state.awaitsSecondVoter()
                 ? changes.stream()
                         .filter(change -> change.from().equals(state.metadata()))

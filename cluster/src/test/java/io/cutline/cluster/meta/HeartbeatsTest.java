@@ -80,7 +80,5 @@ class HeartbeatsTest {
                 false,
                 Optional.empty(),
                 Optional.empty(),
-                Set.of(),
-                Map.of());
-    }
+                Set.of(), Map.of(), Set.of()); }
 }

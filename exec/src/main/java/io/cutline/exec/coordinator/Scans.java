@@ -1,5 +1,7 @@
 package io.cutline.exec.coordinator;
 
+import io.cutline.core.cpu.Priority;
+
 import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.cpu.Task;
 import io.cutline.core.data.Column;
@@ -104,6 +106,10 @@ final class Scans implements PhysicalPlanner.Counts {
     private final Map<String, Integer> workers = new ConcurrentHashMap<>();
 
     private volatile boolean withoutNumbers;
+
+/** Of any index that it has counted. Two threads may race, which costs only a hint. */
+private volatile double mostDocuments;
+
 
     /** The filters that a prepared plan leaves open, by identity, each with this run's constants. Set before any scan begins. */
     private IdentityHashMap<Expr, Expr> filledIn = NO_FILTERS;
@@ -220,7 +226,15 @@ final class Scans implements PhysicalPlanner.Counts {
         return estimate(scan.index(), new ScanSpec(scan.columns(), scan.filter(), List.of(), scan.output()));
     }
 
-    void noteDocuments(String index, double count) {
+    private void noteScan(IndexInfo index, double count) {
+noteDocuments(index.name(), count);
+if (CpuScheduler.inheritedPriority() != Priority.BACKGROUND) {
+coordinator.guests().noteScan(index, query.cut().seqNos(index), count, mostDocuments);
+}
+}
+
+void noteDocuments(String index, double count) {
+mostDocuments = Math.max(mostDocuments, count);
         documents.merge(index, count, Math::max);
     }
 
@@ -287,7 +301,7 @@ final class Scans implements PhysicalPlanner.Counts {
             Reader reader,
             Sink out) {
         // A task of a divided join was planned on another node.
-        scan.estimate().ifPresent(size -> noteDocuments(scan.index(), size.documents()));
+        scan.estimate().ifPresent(size -> noteScan(indexOf(scan), size.documents()));
         new ScanRun(this, scan, steps, context, reader).run(bloomPredicates, out);
     }
 

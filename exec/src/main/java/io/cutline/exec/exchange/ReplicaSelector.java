@@ -55,6 +55,7 @@ final class ReplicaSelector {
     private final ExchangeManager exchanges;
     private final Team team;
     private final boolean sparing;
+private final boolean asGuest;
     private final double nanosPerShard;
     private final double newNodeNanos;
     private final long nowNanos;
@@ -62,8 +63,13 @@ final class ReplicaSelector {
     private final List<Candidate> chosen = new ArrayList<>();
     private final List<String> onTrial = new ArrayList<>();
 
-    /** @param nanosPerShard how much longer a node takes for each shard that it is given */
-    ReplicaSelector(ExchangeManager exchanges, Team team, double nanosPerShard) {
+    /**
+     * @param nanosPerShard how much longer a node takes for each shard that it is given
+     * @param asGuest whether this node has the index only to save calls. Such a scan costs it about what asking would, so its own
+     *     queue is no reason to ask
+     */
+ReplicaSelector(ExchangeManager exchanges, Team team, double nanosPerShard, boolean asGuest) {
+this.asGuest = asGuest;
         this.team = team;
         this.exchanges = exchanges;
         sparing = exchanges.health.timings().areSparing();
@@ -102,7 +108,8 @@ final class ReplicaSelector {
         Peer peer = exchanges.health.peer(node);
         Candidate candidate = new Candidate(node, node.equals(exchanges.transport.self()));
         boolean suspect = peer.isSuspect();
-        candidate.busyNanos = peer.waitNanos(team, nowNanos) + (suspect ? SUSPECT_NANOS : 0);
+        double waitNanos = asGuest && candidate.self ? 0 : peer.waitNanos(team, nowNanos);
+candidate.busyNanos = waitNanos + (suspect ? SUSPECT_NANOS : 0);
         if (sparing) {
             // A small node that only stalled is needed again at once, since one twin cannot do the work of three.
             candidate.busyNanos += !candidate.self && peer.sitsOut(nowNanos) ? ON_TRIAL_NANOS : 0;
