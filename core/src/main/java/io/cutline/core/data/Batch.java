@@ -122,19 +122,26 @@ public record Batch(int rows, List<Vector> columns) {
         if (batches.size() == 1) {
             return batches.getFirst();
         }
-        int rows = batches.stream().mapToInt(Batch::rows).reduce(0, Math::addExact);
+        int rows = 0;
+for (Batch batch : batches) {
+rows = Math.addExact(rows, batch.rows());
+}
         List<Vector> columns = new ArrayList<>(types.size());
         for (Type type : types) {
-            int column = columns.size();
-            columns.add(concat(
-                    type, batches.stream().map(batch -> batch.column(column)).toList(), rows));
+            List<Vector> parts = new ArrayList<>(batches.size());
+for (Batch batch : batches) {
+if (batch.rows() > 0) {
+parts.add(batch.column(columns.size()));
+}
+}
+columns.add(concat(type, parts, rows));
         }
         return new Batch(rows, columns);
     }
 
     private static Vector concat(Type type, List<Vector> parts, int rows) {
         Optional<Vector> text = type == Type.TEXT && rows > 0
-                ? concatText(parts.stream().filter(part -> part.size() > 0).toList(), rows)
+                ? concatText(parts, rows)
                 : Optional.empty();
         if (text.isPresent()) {
             return text.get();
@@ -147,19 +154,24 @@ public record Batch(int rows, List<Vector> columns) {
 
     /** Empty if most of it is strings already, or some is wide. */
     private static Optional<Vector> concatText(List<Vector> parts, int rows) {
-        List<CodedText> coded = parts.stream().map(ObjectVector::codesOf).toList();
+        List<CodedText> coded = new ArrayList<>(parts.size());
+long strings = 0;
+for (Vector part : parts) {
+coded.add(ObjectVector.codesOf(part));
+strings += coded.getLast() == null && ObjectVector.utf8Of(part) == null ? part.size() : 0;
+}
         Optional<CodedText> whole = coded.contains(null) ? Optional.empty() : CodedText.concat(coded, rows);
         if (whole.isPresent()) {
             return whole.map(ObjectVector::new);
         }
-        long strings = parts.stream()
-                .filter(part -> ObjectVector.codesOf(part) == null && ObjectVector.utf8Of(part) == null)
-                .mapToLong(Vector::size)
-                .sum();
+        
         if (2 * strings >= rows || rows > Utf8Text.MOST_ROWS) {
             return Optional.empty();
         }
-        List<Utf8Text> texts = parts.stream().map(ObjectVector::encoded).toList();
+        List<Utf8Text> texts = new ArrayList<>(parts.size());
+for (Vector part : parts) {
+texts.add(ObjectVector.encoded(part));
+}
         return texts.contains(null) ? Optional.empty() : Optional.of(new ObjectVector(Utf8Text.concat(texts, rows)));
     }
 
@@ -172,6 +184,10 @@ public record Batch(int rows, List<Vector> columns) {
 
     /** As {@link ObjectVector#spelled}, for every column. */
     public Batch spelled() {
-        return new Batch(rows, columns.stream().map(ObjectVector::spelled).toList());
+        List<Vector> spelled = new ArrayList<>(columns.size());
+for (Vector column : columns) {
+spelled.add(ObjectVector.spelled(column));
+}
+return new Batch(rows, spelled);
     }
 }

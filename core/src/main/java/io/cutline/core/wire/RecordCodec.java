@@ -90,27 +90,34 @@ final class RecordCodec implements Codec<Object> {
         try {
             // Read once, since it may rise between counting the fields and writing them.
             int level = WireLevel.ofProcess().inForce();
-            int present = 0;
-            for (AddedField each : added) {
-                present += each.isWritten(each.field().accessor().invoke(value), level) ? 1 : 0;
-            }
+            Object[] contents = new Object[added.length];
+int present = 0;
+for (int i = 0; i < added.length; i++) {
+Object content = added[i].field().accessor().invoke(value);
+if (added[i].isWritten(content, level)) {
+contents[i] = content;
+present++;
+}
+}
             out.writeCount(2 * original.length + (present > 0 ? 1 : 0));
             for (Field field : original) {
                 field.codec().write(out, field.accessor().invoke(value));
             }
             if (present > 0) {
                 out.writeCount(present);
-                writeAdded(out, value, level);
+                writeAdded(out, contents);
             }
         } catch (ReflectiveOperationException e) {
             throw new IllegalStateException(e);
         }
     }
 
-    private void writeAdded(WireOut out, Object value, int level) throws ReflectiveOperationException {
-        for (AddedField each : added) {
-            Object content = each.field().accessor().invoke(value);
-            if (each.isWritten(content, level)) {
+    /** @param contents null for each that is left out */
+private void writeAdded(WireOut out, Object[] contents) {
+for (int i = 0; i < added.length; i++) {
+AddedField each = added[i];
+Object content = contents[i];
+if (content != null) {
                 WireLevel.require(each.since(), each.field().accessor().getName());
                 out.writeCount(each.tag());
                 out.writeBoolean(each.skippable());

@@ -139,7 +139,11 @@ final class OutputBuffer {
     }
 
     private void add(List<Charged> pieces) {
-        memory.add(pieces.stream().mapToLong(Charged::bytes).sum());
+        long bytes = 0;
+for (Charged piece : pieces) {
+bytes += piece.bytes();
+}
+memory.add(bytes);
         batches.addAll(pieces);
     }
 

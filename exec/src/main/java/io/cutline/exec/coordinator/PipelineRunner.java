@@ -1,5 +1,7 @@
 package io.cutline.exec.coordinator;
 
+import io.cutline.plan.algebra.Lists;
+
 import io.cutline.core.data.Batch;
 import io.cutline.core.memory.Memory;
 import io.cutline.exec.operator.ApplyOperator;
@@ -238,7 +240,7 @@ final class PipelineRunner {
 
     /** A large table that is only looked up needs no other, so it is filled while the first join's is. */
     void fillSideBySide(List<Step> steps) {
-        if (physicalPlan.tables().size() < 2 || steps.size() < 2) {
+        if (!Lists.any(steps, step -> step instanceof Step.Probe probe && probe.isLookup())) {
             return;
         }
         List<Step.Probe> probes = steps.stream()

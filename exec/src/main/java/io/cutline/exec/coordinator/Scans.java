@@ -1,5 +1,8 @@
 package io.cutline.exec.coordinator;
 
+import java.util.Set;
+import java.util.HashSet;
+
 import io.cutline.core.cpu.Priority;
 
 import io.cutline.core.cpu.CpuScheduler;
@@ -522,10 +525,11 @@ mostDocuments = Math.max(mostDocuments, count);
     }
 
     private static int setsAmong(List<GroupInfo> groups) {
-        long nodes = groups.stream()
-                .flatMap(group -> group.readers().stream())
-                .distinct()
-                .count();
+        Set<String> readers = new HashSet<>();
+for (GroupInfo group : groups) {
+readers.addAll(group.readers());
+}
+int nodes = readers.size();
         return Math.clamp(nodes / Math.max(1, groups.getFirst().readers().size()), 1, groups.size());
     }
 

@@ -1,5 +1,7 @@
 package io.cutline.exec.operator;
 
+import io.cutline.plan.algebra.Lists;
+
 import io.cutline.core.data.Batch;
 import io.cutline.core.data.LongVector;
 import io.cutline.core.data.Type;
@@ -39,7 +41,7 @@ final class Batches {
     }
 
     static List<Type> types(Batch batch) {
-        return batch.columns().stream().map(Vector::type).toList();
+        return Lists.map(batch.columns(), Vector::type);
     }
 
     /** Joins the batches into one, and empties the list so that they can be freed. */

@@ -1,5 +1,7 @@
 package io.cutline.exec.task;
 
+import java.util.ArrayList;
+
 import io.cutline.core.data.Column;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Exprs;
@@ -65,9 +67,10 @@ public record Fragment(
     }
 
     private List<InMemoryTable> allTables() {
-        return tables.isEmpty() && conciseTables.isEmpty()
-                ? List.of()
-                : Lists.concat(List.<InMemoryTable>copyOf(tables.values()), List.copyOf(conciseTables.values()));
+        List<InMemoryTable> all = new ArrayList<>();
+tables.forEach((_, table) -> all.add(table));
+conciseTables.forEach((_, table) -> all.add(table));
+return all;
     }
 
     long tableBytes() {
@@ -151,12 +154,7 @@ public record Fragment(
 
     /** Whether about as many rows leave as the scan finds. */
     boolean givesEachRow() {
-        for (Step step : steps) {
-            if (!(step instanceof Step.Filter || step instanceof Step.Project || step instanceof Step.Probe)) {
-                return false;
-            }
-        }
-        return true;
+        return Lists.all(steps, step -> step instanceof Step.Filter || step instanceof Step.Project || step instanceof Step.Probe);
     }
 
     /** Equal for fragments that differ only in their constants and have about as many keys, and so cost about the same. */

@@ -62,12 +62,8 @@ final class IndexJoinTask extends NumbersTask {
         while (!rest.isEmpty()) {
             // Shards that are ahead of the others wait for them.
             ShardBatch first = new ShardBatch(rest).furthestBehind();
-            List<Readers.Position> ahead =
-                    Lists.filter(rest, shard -> shard.cursor().batch() > first.batch());
-            int end = ahead.stream()
-                    .mapToInt(shard -> shard.cursor().batch())
-                    .min()
-                    .orElse(places);
+            List<Readers.Position> ahead = first.shards().size() == rest.size() ? List.of() : Lists.filter(rest, shard -> shard.cursor().batch() > first.batch());
+int end = ahead.isEmpty() ? places : new ShardBatch(ahead).furthestBehind().batch();
             Optional<List<Readers.Position>> moved = Chance.DECLINE.isForced()
                     ? Optional.empty()
                     : first.isMidway() ? readKey(first) : readRange(first, end);
@@ -83,10 +79,8 @@ final class IndexJoinTask extends NumbersTask {
             if (moved.isEmpty()) {
                 return new Outcome(rows, List.of(), bytes, List.of(), rest, visited);
             }
-            rest = Stream.concat(moved.get().stream(), ahead.stream())
-                    .filter(shard -> wanted && shard.cursor().batch() < places)
-                    .sorted(Comparator.comparingInt(shard -> shard.cursor().shard()))
-                    .toList();
+            rest = Lists.filter(Lists.concat(moved.get(), ahead), shard -> wanted && shard.cursor().batch() < places);
+rest.sort(Comparator.comparingInt(shard -> shard.cursor().shard()));
             if (isTimeToReply(bytes)) {
                 break;
             }
@@ -99,7 +93,7 @@ final class IndexJoinTask extends NumbersTask {
         int from = slice.batch();
         boolean streams = fragment.fragment().givesEachRow();
         // A bound on a key holds only if all its places are read together.
-        boolean boundsSums = fragment.fragment().steps().stream().anyMatch(Step.LargestGroups.class::isInstance);
+        boolean boundsSums = Lists.any(fragment.fragment().steps(), Step.LargestGroups.class::isInstance);
         while (true) {
             int to = boundsSums ? end : fragment.ranges().next(from, end, streams);
             Memory held = memory.part();

@@ -1,5 +1,7 @@
 package io.cutline.exec.task;
 
+import java.util.ArrayList;
+
 import com.google.common.collect.Iterables;
 import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.data.Batch;
@@ -162,9 +164,14 @@ final class MorselRun {
             }
         }
 
-        Stream<Feed> feeds() {
-            return Stream.of(states, rows).filter(Objects::nonNull);
-        }
+        void addFeedsTo(List<Feed> feeds) {
+if (states != null) {
+feeds.add(states);
+}
+if (rows != null) {
+feeds.add(rows);
+}
+}
     }
 
     private void noteEnd(Feed feed) {
@@ -197,10 +204,11 @@ final class MorselRun {
     }
 
     long visited() {
-        return visited.sum()
-                + lanes.stream()
-                        .mapToLong(lane -> lane.totaller == null ? 0 : lane.totaller.visited())
-                        .sum();
+        long rows = visited.sum();
+for (Lane lane : lanes) {
+rows += lane.totaller == null ? 0 : lane.totaller.visited();
+}
+return rows;
     }
 
     boolean overflowed() {
@@ -217,7 +225,10 @@ final class MorselRun {
         if (matched != null) {
             return List.of(matchedWords());
         }
-        List<Feed> feeds = lanes.stream().flatMap(Lane::feeds).toList();
+        List<Feed> feeds = new ArrayList<>(2);
+for (Lane lane : lanes) {
+lane.addFeedsTo(feeds);
+}
         Sink merge = largest.map(Sink.class::cast)
                 .orElseGet(() ->
                         context.open(feeds.size() > 1 ? fragment.fragment().merge() : List.of(), output));

@@ -146,7 +146,7 @@ final class OpenFragment {
     /** Whether it aggregates rows that no list picks out, which is likely to take long enough for several threads. */
     boolean aggregatesMany() {
         return terms.isEmpty()
-                && fragment.steps().stream().anyMatch(Step.Aggregate.class::isInstance)
+                && Lists.any(fragment.steps(), Step.Aggregate.class::isInstance)
                 && Exprs.conjuncts(fragment.scan().filter()).stream()
                         .noneMatch(condition -> condition instanceof Expr.Call call
                                 && (call.op() == Op.EQ || call.op() == Op.IN)
@@ -173,7 +173,7 @@ final class OpenFragment {
 
     /** Whether its steps keep nothing from one row to the next. */
     boolean goesRowByRow() {
-        return fragment.steps().stream().allMatch(step -> step instanceof Step.Filter || step instanceof Step.Project);
+        return Lists.all(fragment.steps(), step -> step instanceof Step.Filter || step instanceof Step.Project);
     }
 
     int batchCount() {

@@ -1,5 +1,7 @@
 package io.cutline.exec.task;
 
+import io.cutline.plan.algebra.Lists;
+
 import io.cutline.core.data.Batch;
 import io.cutline.core.data.LongVector;
 import io.cutline.core.data.Type;
@@ -22,26 +24,23 @@ import java.util.OptionalInt;
 record ScanAggregate(Step.Aggregate step, Totaller.Request request, List<Integer> summedAt) {
     /** @param before the steps between the scan and the aggregate */
     static Optional<ScanAggregate> of(List<Step> before, Step.Aggregate step) {
-        OptionalInt groupBy = step.groupBy().stream()
-                .mapToInt(column -> sourceOf(column, before))
-                .findFirst();
+        OptionalInt groupBy = step.groupBy().isEmpty() ? OptionalInt.empty() : OptionalInt.of(sourceOf(step.groupBy().getFirst(), before));
         if (step.phase() != Step.Aggregate.Phase.PARTIAL
                 || step.groupBy().size() > 1
                 || groupBy.orElse(0) < 0
-                || !before.stream().allMatch(ScanAggregate::keepsEveryRow)
-                || !step.calls().stream().allMatch(call -> isTotal(call, step.types()))) {
+                || !Lists.all(before, ScanAggregate::keepsEveryRow)
+                || !Lists.all(step.calls(), call -> isTotal(call, step.types()))) {
             return Optional.empty();
         }
-        List<Integer> summed = step.calls().stream()
-                .flatMap(call -> call.args().stream())
-                .map(column -> sourceOf(column, before))
-                .distinct()
-                .toList();
-        List<Integer> summedAt = step.calls().stream()
-                .map(call -> call.args().isEmpty()
-                        ? -1
-                        : summed.indexOf(sourceOf(call.args().getFirst(), before)))
-                .toList();
+        List<Integer> summed = new ArrayList<>();
+List<Integer> summedAt = new ArrayList<>();
+for (AggregateCall call : step.calls()) {
+Integer source = call.args().isEmpty() ? null : sourceOf(call.args().getFirst(), before);
+if (source != null && !summed.contains(source)) {
+summed.add(source);
+}
+summedAt.add(summed.indexOf(source));
+}
         return summed.contains(-1)
                 ? Optional.empty()
                 : Optional.of(new ScanAggregate(step, new Totaller.Request(groupBy, summed), summedAt));
@@ -49,7 +48,7 @@ record ScanAggregate(Step.Aggregate step, Totaller.Request request, List<Integer
 
     private static boolean keepsEveryRow(Step step) {
         return step instanceof Step.Project project
-                && project.columns().stream().noneMatch(Exprs::canFail);
+                && !Lists.any(project.columns(), Exprs::canFail);
     }
 
     private static boolean isTotal(AggregateCall call, List<Type> types) {
@@ -59,7 +58,7 @@ record ScanAggregate(Step.Aggregate step, Totaller.Request request, List<Integer
                 && !call.merges()
                 && call.filter() < 0
                 && call.args().size() <= 1
-                && call.args().stream().allMatch(column -> types.get(column).isInteger());
+                && Lists.all(call.args(), column -> types.get(column).isInteger());
     }
 
     /** The scan's column that this one copies, or -1. */

@@ -81,10 +81,10 @@ final class SelectTask extends NumbersTask {
                     return new Outcome(List.of(), List.of(classes.get()), size, List.of(), List.of(), 0);
                 }
             }
-            Map<Boolean, List<Readers.Position>> wanted = shards.stream()
-                    .collect(Collectors.partitioningBy(shard -> select.only().stream()
-                            .allMatch(only -> only.has(shard.cursor().shard()))));
-            readEach(slices(wanted.get(true)), true, readers -> scanner.select(readers, account));
+            Map<Boolean, List<Readers.Position>> wanted = select.only()
+.map(only -> shards.stream().collect(Collectors.partitioningBy(shard -> only.has(shard.cursor().shard()))))
+.orElseGet(() -> Map.of(true, shards, false, List.of()));
+readEach(slices(wanted.get(true)), true, readers -> scanner.select(readers, account));
             readEach(
                     ShardBatch.of(wanted.get(false), 1, Long.MAX_VALUE),
                     false,
@@ -108,12 +108,11 @@ final class SelectTask extends NumbersTask {
 
     /** The shards of a slice share the rows of their values, so there are no more slices than can run at once. */
     private List<ShardBatch> slices(List<Readers.Position> shards) {
-        long documents = shards.stream().mapToLong(Readers.Position::documents).sum();
-        int count = Math.clamp(documents / SLICE_DOCUMENTS.value(), 1, cpu.cores());
-        return shards.stream()
-                .gather(Gatherers.windowFixed(Math.max(1, Math.ceilDiv(shards.size(), count))))
-                .map(ShardBatch::new)
-                .toList();
+        int count = Math.clamp(Readers.documentsOf(shards) / SLICE_DOCUMENTS.value(), 1, cpu.cores());
+return count == 1 && !shards.isEmpty() ? List.of(new ShardBatch(shards)) : shards.stream()
+.gather(Gatherers.windowFixed(Math.max(1, Math.ceilDiv(shards.size(), count))))
+.map(ShardBatch::new)
+.toList();
     }
 
     private Selection selectNone(List<ShardReader> readers, Column key) {
@@ -139,7 +138,9 @@ final class SelectTask extends NumbersTask {
         if (onIdleCores) {
             CpuScheduler.forEach(slices.size(), read);
         } else {
-            IntStream.range(0, slices.size()).forEach(read);
+            for (int at = 0; at < slices.size(); at++) {
+read.accept(at);
+}
         }
     }
 
@@ -153,9 +154,11 @@ final class SelectTask extends NumbersTask {
     }
 
     private synchronized void add(ShardBatch slice, Selection selection) {
-        slice.shards().stream()
+        if (!selection.declined().isEmpty()) {
+slice.shards().stream()
                 .filter(shard -> selection.declined().contains(shard.cursor().shard()))
                 .forEach(declined::add);
+}
         selections.add(selection);
         bytes += ScanReply.Rows.bytesOf(selection);
         visited += selection.size();

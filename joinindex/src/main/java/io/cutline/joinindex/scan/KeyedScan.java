@@ -41,20 +41,23 @@ final class KeyedScan {
     KeyedScan(Filter filter, CodeCondition keys, IntFunction<SharedField> fields, List<SharedField> output) {
         this.keys = keys;
         List<CodeCondition> others = new ArrayList<>();
-        filter.conditions().stream()
-                .filter(condition -> !SlabQuery.isImplied(condition, keys.field()))
-                .forEach(condition -> others.add((CodeCondition) condition));
+        for (Condition condition : filter.conditions()) {
+if (!SlabQuery.isImplied(condition, keys.field())) {
+others.add((CodeCondition) condition);
+}
+}
         others.remove(keys);
         boolean places = keys instanceof InList list && list.values().keepsPlaces();
-        query = new SlabQuery(
+        List<Integer> sources = new ArrayList<>(output.size());
+for (SharedField field : output) {
+sources.add(places && field.equals(keys.field()) ? 0 : SlabQuery.sourceOf(field, keys.field()));
+}
+query = new SlabQuery(
                 others,
                 filter.residue(),
                 fields,
                 output,
-                output.stream()
-                        .map(field ->
-                                places && field.equals(keys.field()) ? 0 : SlabQuery.sourceOf(field, keys.field()))
-                        .toList(),
+                sources,
                 places,
                 keys instanceof InList list && list.values().needsOneRowEach()
                         ? SlabQuery.Amount.ONE_ROW_EACH
@@ -110,9 +113,12 @@ final class KeyedScan {
     }
 
     private static boolean givesPlaces(Filter filter) {
-        return filter.conditions().stream()
-                .anyMatch(condition ->
-                        condition instanceof InList list && list.values().keepsPlaces());
+        for (Condition condition : filter.conditions()) {
+if (condition instanceof InList list && list.values().keepsPlaces()) {
+return true;
+}
+}
+return false;
     }
 
     private static boolean isByCodes(Condition condition) {
@@ -132,7 +138,7 @@ final class KeyedScan {
         long rows = sample.source().count();
         double perKey = sample.parts().size() + rows / Math.max(1, possibleValues(keys.field(), sample, projections));
         List<SharedField> sorted =
-                sort.stream().map(key -> query.fields().apply(key.column())).toList();
+                sort.isPresent() ? List.of(query.fields().apply(sort.get().column())) : List.of();
         return query.need(
                 keys.field(),
                 sorted,

@@ -1,5 +1,7 @@
 package io.cutline.joinindex.scan;
 
+import io.cutline.core.data.Column;
+
 import io.cutline.core.expr.SortKey;
 import io.cutline.core.memory.Reservation;
 import io.cutline.joinindex.build.ProjectedRows;
@@ -28,7 +30,12 @@ public final class ProjectedScanner implements Scanner {
     }
 
     public static boolean canProject(ScanSpec spec) {
-        return spec.columns().stream().noneMatch(column -> column.type().isArray());
+        for (Column column : spec.columns()) {
+if (column.type().isArray()) {
+return false;
+}
+}
+return true;
     }
 
     @Override

@@ -118,7 +118,7 @@ public final class SecondClock implements OtherClocks {
     /** Takes the reading in each reply, before that reply's caller hears of it. */
     public void hear(ClockReading reading) {
         List<Waiter> served = List.of();
-        int othersNeed;
+        int othersNeed = 0;
         synchronized (this) {
             boolean isFirst = !isVouched(reading.sentNanos(), 1);
             long twiceNanos = peers.vouchedTwiceNanos();
@@ -140,11 +140,9 @@ public final class SecondClock implements OtherClocks {
             if (!waiters.isEmpty()) {
                 served = take(waiter -> isVouched(waiter.beganNanos(), waiter.peers()));
             }
-            othersNeed = waiters.stream()
-                    .filter(waiter -> waiter.beganNanos() > probedNanos)
-                    .mapToInt(Waiter::peers)
-                    .max()
-                    .orElse(0);
+            for (Waiter waiter : waiters) {
+othersNeed = waiter.beganNanos() > probedNanos ? Math.max(othersNeed, waiter.peers()) : othersNeed;
+}
         }
         if (othersNeed > 0) {
             probeAfter(scheduler.nanoTime(), othersNeed);

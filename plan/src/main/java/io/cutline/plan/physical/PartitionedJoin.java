@@ -1,5 +1,7 @@
 package io.cutline.plan.physical;
 
+import io.cutline.plan.algebra.Lists;
+
 import io.cutline.plan.logical.Plan;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -83,7 +85,7 @@ public record PartitionedJoin(int table, PhysicalPlan partial, List<Step> merge,
             case Step.Probe probe -> {
                 Pipeline pipeline = physicalPlan.tables().get(probe.table()).pipeline();
                 yield pipeline.source() instanceof Pipeline.Scan
-                        && pipeline.steps().stream().allMatch(StageSplit::isLocal);
+                        && Lists.all(pipeline.steps(), StageSplit::isLocal);
             }
             case Step.Aggregate aggregate -> aggregate.calls().isEmpty();
             default -> StageSplit.isLocal(step);

@@ -156,10 +156,12 @@ public final class Replanner {
     }
 
     private double rowsAfter(int table) {
-        return corrected.plan().tables().stream()
-                .skip(table + 1)
-                .mapToDouble(PhysicalPlan.Table::expectedRows)
-                .sum();
+        List<PhysicalPlan.Table> tables = corrected.plan().tables();
+double rows = 0;
+for (int later = table + 1; later < tables.size(); later++) {
+rows += tables.get(later).expectedRows();
+}
+return rows;
     }
 
     /** Equal for tables that differ only in their estimates. */

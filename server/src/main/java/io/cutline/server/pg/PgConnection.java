@@ -200,14 +200,11 @@ final class PgConnection {
         Formats formats = message.formats();
         message.requireEnd();
         columnsOf(statement).ifPresent(columns -> formats.requireFor(columns.size(), "result columns"));
-        portals.add(
-                name,
-                new Portal(
-                        statement,
-                        values,
-                        values.stream()
-                                .mapToLong(value -> BOX_BYTES + ObjectVector.widthOf(value))
-                                .sum(),
+        long valueBytes = 0;
+for (Object value : values) {
+valueBytes += BOX_BYTES + ObjectVector.widthOf(value);
+}
+portals.add(name, new Portal(statement, values, valueBytes,
                         formats,
                         session.subtransaction(),
                         session.hold(statementName)));

@@ -1,5 +1,7 @@
 package io.cutline.server.pg;
 
+import java.util.ArrayList;
+
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.ObjectVector;
 import io.cutline.core.settings.NodeSetting;
@@ -92,10 +94,11 @@ final class Portals {
 
     void closeIf(Predicate<Portal> over) {
         if (!byName.isEmpty()) {
-            byName.keySet().stream()
-                    .filter(name -> over.test(byName.get(name)))
-                    .toList()
-                    .forEach(this::close);
+            for (String name : new ArrayList<>(byName.keySet())) {
+if (over.test(byName.get(name))) {
+close(name);
+}
+}
         }
     }
 

@@ -1,5 +1,7 @@
 package io.cutline.server.pg;
 
+import io.cutline.plan.algebra.Lists;
+
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Type;
 import io.cutline.sql.Prepared;
@@ -23,12 +25,8 @@ record Statement(Prepared prepared, String sql, List<Optional<PgType>> declared,
     static Statement prepare(Session session, String sql, List<Optional<PgType>> declared) {
         Prepared prepared = session.prepare(
                 sql,
-                declared.stream()
-                        .map(type -> type.map(PgType::type).orElse(null))
-                        .toList(),
-                declared.stream()
-                        .map(type -> type.map(PgType::declared).orElse(Declared.PLAIN))
-                        .toList());
+                Lists.map(declared, type -> type.map(PgType::type).orElse(null)),
+                Lists.map(declared, type -> type.map(PgType::declared).orElse(Declared.PLAIN)));
         List<Type> types = prepared.parameterTypes();
         List<PgType> wireTypes = new ArrayList<>();
         for (int i = 0; i < Math.max(types.size(), declared.size()); i++) {

@@ -1,5 +1,6 @@
 package io.cutline.shard.column;
 
+import com.google.common.primitives.Longs;
 import java.util.Arrays;
 
 /**
@@ -28,8 +29,8 @@ public final class CodeSet {
 
     /** Takes over the array, which may have repeats. */
     public CodeSet(long[] given) {
-        min = Arrays.stream(given).min().orElse(0);
-        max = Arrays.stream(given).max().orElse(-1);
+        min = given.length == 0 ? 0 : Longs.min(given);
+        max = given.length == 0 ? -1 : Longs.max(given);
         long range = given.length == 0 ? 0 : max - min;
         hashed = range < 0 || range >= Math.clamp((long) RANGE_PER_CODE * given.length, SMALL_RANGE, MAX_BITS);
         long bitsNeeded = hashed ? (long) HASHED_BITS_PER_CODE * given.length : range;

@@ -128,7 +128,13 @@ public final class ShardNumberings implements AutoCloseable {
 
     /** Oldest first. */
     List<LocalEpoch> of(Column key) {
-        return all().stream().filter(copy -> copy.epoch().key().equals(key)).toList();
+        List<LocalEpoch> copies = new ArrayList<>(2);
+for (LocalEpoch copy : all()) {
+if (copy.epoch().key().equals(key)) {
+copies.add(copy);
+}
+}
+return copies;
     }
 
     /** 0 if there is none. */

@@ -45,8 +45,8 @@ record SlotRows(NumberedReader reader, int[] slots, PartScan scan, MemoryAccount
     /** A row for each slot. It is not left charged. The key of a number below {@code spelledFrom} is given as NULL. */
     Batch read(List<Column> columns, int spelledFrom) {
         Column key = reader.numbering().epoch().key();
-        List<Column> others =
-                columns.stream().filter(column -> !column.equals(key)).toList();
+        List<Column> others = new ArrayList<>(columns);
+others.removeIf(key::equals);
         AtomicLong held = new AtomicLong();
         try (Reservation forRows = new Reservation(memory);
                 Reservation forKeys = new Reservation(memory)) {
@@ -66,12 +66,14 @@ record SlotRows(NumberedReader reader, int[] slots, PartScan scan, MemoryAccount
     /** Takes what it can from the columns' layouts, and reads the stored rows once for all the rest. */
     private List<Vector> readValues(List<Column> columns, LongConsumer working) {
         OutputColumns outputs = reader.numbering().outputs();
-        List<Optional<OutputColumns.Layout>> layouts =
-                columns.stream().map(outputs::get).toList();
-        List<Column> lacking = IntStream.range(0, columns.size())
-                .filter(i -> layouts.get(i).isEmpty())
-                .mapToObj(columns::get)
-                .toList();
+        List<Optional<OutputColumns.Layout>> layouts = new ArrayList<>(columns.size());
+List<Column> lacking = new ArrayList<>();
+for (Column column : columns) {
+layouts.add(outputs.get(column));
+if (layouts.getLast().isEmpty()) {
+lacking.add(column);
+}
+}
         lacking.forEach(column -> outputs.noteReads(column, slots.length));
         Iterator<Vector> stored = lacking.isEmpty()
                 ? Collections.emptyIterator()

@@ -61,12 +61,14 @@ public final class BatchBuilder {
             Function<SharedField, WantedCodes> lists,
             IntFunction<GivenCodes> given,
             MemoryAccount memory) {
-        fields.forEach(field -> columns.add(new Gatherer(field, lists.apply(field), given.apply(columns.size()))));
+        int texts = 0;
+for (SharedField field : fields) {
+columns.add(new Gatherer(field, lists.apply(field), given.apply(columns.size())));
+texts += field.column().type().storage() == Type.Storage.OBJECT ? 1 : 0;
+}
         reservation = new Reservation(memory);
         targetRows = Batch.targetRows(fields.size());
-        textColumns = fields.stream()
-                .filter(field -> field.column().type().storage() == Type.Storage.OBJECT)
-                .count();
+        textColumns = texts;
     }
 
     public int rows() {

@@ -28,7 +28,10 @@ public final class ColumnScanner implements Scanner {
         this.spec = spec;
         this.fields = position -> sharedFields.apply(spec.columns().get(position));
         this.filter = Filter.of(spec, fields);
-        this.output = spec.output().stream().map(fields::apply).toList();
+        this.output = new ArrayList<>(spec.output().size());
+for (int position : spec.output()) {
+output.add(fields.apply(position));
+}
     }
 
     public ScanSpec spec() {

@@ -90,10 +90,15 @@ public record Filter(List<Condition> conditions, List<Condition> prefilters, Lis
 
     /** Whether there is one list, and beside it only conditions that usually pass most rows. */
     boolean selectsByOneList() {
-        List<Condition> selective = conditions.stream()
-                .filter(condition -> rank(condition) < Long.MAX_VALUE)
-                .toList();
-        return selective.size() == 1 && selective.getFirst().isList();
+        int selective = 0;
+boolean isList = false;
+for (Condition condition : conditions) {
+if (rank(condition) < Long.MAX_VALUE) {
+selective++;
+isList = condition.isList();
+}
+}
+return selective == 1 && isList;
     }
 
     private static long rank(Condition condition) {

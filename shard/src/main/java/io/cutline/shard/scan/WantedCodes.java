@@ -114,8 +114,11 @@ public final class WantedCodes {
         }
         long[] found = in(ids.dictionary()).codes().clone();
         ids.findEach(found, found.length);
-        IntStream each = Arrays.stream(found).mapToInt(id -> (int) id);
-        return (values instanceof DoubleVector ? each.distinct() : each).toArray();
+        int[] each = new int[found.length];
+for (int i = 0; i < each.length; i++) {
+each[i] = (int) found[i];
+}
+return values instanceof DoubleVector ? Arrays.stream(each).distinct().toArray() : each;
     }
 
     public boolean needsOneRowEach() {
@@ -164,7 +167,11 @@ public final class WantedCodes {
 
     private Map<String, Integer> placesOf(IntPredicate wanted) {
         Map<String, Integer> places = new HashMap<>();
-        IntStream.range(0, size()).filter(wanted).forEach(place -> places.put((String) values.get(place), place));
+        for (int place = 0; place < size(); place++) {
+if (wanted.test(place)) {
+places.put((String) values.get(place), place);
+}
+}
         return places;
     }
 
