@@ -1,7 +1,5 @@
 package io.cutline.cluster;
 
-import java.util.Set;
-
 import static io.cutline.cluster.TestCluster.eventually;
 import static io.cutline.cluster.TestCluster.name;
 import static io.cutline.cluster.TestCluster.throughout;
@@ -23,6 +21,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
@@ -82,25 +81,30 @@ class LearnersTest {
     }
 
     @Test
-void aNodeThatWishesForASmallIndexReadsItUntilItNoLongerDoes() throws IOException {
-try (TestCluster cluster = new TestCluster(root, 3).start(0, 1, 2, 3)) {
-cluster.awaitGreen();
-cluster.createIndex("a", 1, 2);
-cluster.write("a", 20);
-int guest = IntStream.range(0, 4).filter(node -> !group(cluster).isOn(TestCluster.name(node))).findAny().orElseThrow();
+    void aNodeThatWishesForASmallIndexReadsItUntilItNoLongerDoes() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 3).start(0, 1, 2, 3)) {
+            cluster.awaitGreen();
+            cluster.createIndex("a", 1, 2);
+            cluster.write("a", 20);
+            int guest = IntStream.range(0, 4)
+                    .filter(node -> !group(cluster).isOn(TestCluster.name(node)))
+                    .findAny()
+                    .orElseThrow();
 
-cluster.node(guest).catalog().wishFor(Set.of(cluster.state().requireIndex("a").uuid()));
-eventually().until(() -> group(cluster).readers().contains(TestCluster.name(guest)));
-cluster.awaitGreen();
-cluster.write("a", 20);
-eventually().until(() -> readable(cluster, guest).equals(Optional.of(40L)));
+            cluster.node(guest)
+                    .catalog()
+                    .wishFor(Set.of(cluster.state().requireIndex("a").uuid()));
+            eventually().until(() -> group(cluster).readers().contains(TestCluster.name(guest)));
+            cluster.awaitGreen();
+            cluster.write("a", 20);
+            eventually().until(() -> readable(cluster, guest).equals(Optional.of(40L)));
 
-cluster.node(guest).catalog().wishFor(Set.of());
-awaitReplicas(cluster, 3, 0);
-}
-}
+            cluster.node(guest).catalog().wishFor(Set.of());
+            awaitReplicas(cluster, 3, 0);
+        }
+    }
 
-@Test
+    @Test
     void aDiskFromWhileTheLastOtherVoterWasRemovedDoesNotLeadAloneLater() throws IOException {
         try (TestCluster cluster = new TestCluster(root, 3).start(0, 1, 2)) {
             cluster.awaitGreen();

@@ -158,11 +158,11 @@ final class CutBoard implements Cuts {
     /** Not even an old cut of such an index can be read, as its numbers may by now name other writes. */
     private Optional<IndexInfo> withLostWrites(List<IndexInfo> indices) {
         for (IndexInfo index : indices) {
-if (hasLostWrites(index.uuid(), index.epoch())) {
-return Optional.of(index);
-}
-}
-return Optional.empty();
+            if (hasLostWrites(index.uuid(), index.epoch())) {
+                return Optional.of(index);
+            }
+        }
+        return Optional.empty();
     }
 
     boolean hasLostWrites(UUID index, int epoch) {

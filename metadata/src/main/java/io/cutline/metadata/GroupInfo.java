@@ -253,11 +253,11 @@ public record GroupInfo(
     }
 
     /** As it is for all that counts or places replicas. */
-public GroupInfo withoutGuests() {
-return learners.guests().isEmpty() ? this : withLearners(learners.withoutGuests());
-}
+    public GroupInfo withoutGuests() {
+        return learners.guests().isEmpty() ? this : withLearners(learners.withoutGuests());
+    }
 
-GroupInfo inGeneration(long next) {
+    GroupInfo inGeneration(long next) {
         return new GroupInfo(id, firstShard, shardCount, members, target, abandoned, learners, started, rescue, next);
     }
 }

@@ -2,7 +2,6 @@ package io.cutline.metadata;
 
 import io.cutline.core.wire.Added;
 import io.cutline.core.wire.Since;
-
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -13,22 +12,29 @@ import java.util.stream.Stream;
  * @param target the nodes that should have one. The group's leader makes them the members once all have caught up
  * @param guests those of them that are there only for their own queries. They count toward no number of replicas
  */
-public record Learners(List<String> members, List<String> target, @Since(9) @Added(tag = 0) List<String> guests) {
-public static final Learners NONE = new Learners(List.of(), List.of());
+public record Learners(
+        List<String> members,
+        List<String> target,
+        @Since(9) @Added(tag = 0) List<String> guests) {
+    public static final Learners NONE = new Learners(List.of(), List.of());
 
     public Learners {
-guests = guests.isEmpty() ? List.of() : guests.stream().filter(node -> members.contains(node) || target.contains(node)).toList();
-}
+        guests = guests.isEmpty()
+                ? List.of()
+                : guests.stream()
+                        .filter(node -> members.contains(node) || target.contains(node))
+                        .toList();
+    }
 
-public Learners(List<String> members, List<String> target) {
-this(members, target, List.of());
-}
+    public Learners(List<String> members, List<String> target) {
+        this(members, target, List.of());
+    }
 
-public Learners withoutGuests() {
-return new Learners(without(members, guests), without(target, guests));
-}
+    public Learners withoutGuests() {
+        return new Learners(without(members, guests), without(target, guests));
+    }
 
-/** Every node that may have a learner now. */
+    /** Every node that may have a learner now. */
     public List<String> hosts() {
         return Stream.concat(members.stream(), target.stream()).distinct().toList();
     }
@@ -57,9 +63,9 @@ return new Learners(without(members, guests), without(target, guests));
 
     Learners promoted(List<String> voters) {
         return new Learners(without(members, voters), without(target, voters), guests);
-}
+    }
 
-private static List<String> without(List<String> nodes, List<String> left) {
+    private static List<String> without(List<String> nodes, List<String> left) {
         return nodes.stream().filter(node -> !left.contains(node)).toList();
     }
 }

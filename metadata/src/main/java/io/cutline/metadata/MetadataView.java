@@ -1,10 +1,9 @@
 package io.cutline.metadata;
 
-import java.util.Set;
-import java.util.UUID;
-
 import java.time.Duration;
 import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 
@@ -73,9 +72,9 @@ public interface MetadataView {
     }
 
     /** Says which indices this node would like a replica of, for its own queries. It stands until the next call, and may be ignored. */
-default void wishFor(Set<UUID> indices) {}
+    default void wishFor(Set<UUID> indices) {}
 
-/** In plain words, why a node without its write lease refuses. */
+    /** In plain words, why a node without its write lease refuses. */
     static String describeLapse(String node) {
         return "node %s has not heard from the metadata's leader for too long, so its lease has lapsed".formatted(node);
     }

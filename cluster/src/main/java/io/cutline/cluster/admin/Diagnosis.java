@@ -227,8 +227,8 @@ final class Diagnosis {
                             + ": the leader has yet to show that it has every write that cuts have held or nodes have witnessed. Bring the metadata back, if it is away");
         }
         int replicas = group.withoutGuests().readers().size();
-if (replicas < wanted) {
-lesser.add("%s: %d of %d replicas".formatted(what, replicas, wanted));
+        if (replicas < wanted) {
+            lesser.add("%s: %d of %d replicas".formatted(what, replicas, wanted));
         }
         examine(what, group, group.members(), group.target());
         examine(what, group, group.learners().members(), group.learners().target());

@@ -1,7 +1,5 @@
 package io.cutline.cluster.meta;
 
-import java.util.Collections;
-
 import com.google.common.collect.Maps;
 import io.cutline.cluster.disk.DiskRoom;
 import io.cutline.cluster.placement.Disks;
@@ -11,6 +9,7 @@ import io.cutline.metadata.GroupInfo;
 import io.cutline.metadata.Holder;
 import io.cutline.metadata.NodeInfo;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +31,7 @@ final class Heartbeats {
     private final Map<String, Beat> beats = new HashMap<>();
     private final Map<String, DiskRoom> rooms = new HashMap<>();
     private final Map<String, Set<UUID>> stalled = new HashMap<>();
-private final Map<String, Set<UUID>> wishes = new HashMap<>();
+    private final Map<String, Set<UUID>> wishes = new HashMap<>();
     private final Map<String, Map<UUID, Long>> failingMillis = new HashMap<>();
     private final Map<String, Long> lastFailingNanos = new HashMap<>();
     private final long electedNanos;
@@ -63,7 +62,7 @@ private final Map<String, Set<UUID>> wishes = new HashMap<>();
 
     void heard(MetadataCalls.Poll poll, long nowNanos) {
         stalled.put(poll.node().name(), poll.stalled());
-wishes.put(poll.node().name(), poll.wishes());
+        wishes.put(poll.node().name(), poll.wishes());
         failingMillis.put(poll.node().name(), poll.failingMillis());
         poll.room().ifPresent(room -> rooms.put(poll.node().name(), room));
         beats.put(
@@ -191,11 +190,11 @@ wishes.put(poll.node().name(), poll.wishes());
     }
 
     /** The indices that each node last wished a replica of. */
-Map<String, Set<UUID>> wishes() {
-return Collections.unmodifiableMap(wishes);
-}
+    Map<String, Set<UUID>> wishes() {
+        return Collections.unmodifiableMap(wishes);
+    }
 
-/** What the nodes that are listed as up last said of their disks. */
+    /** What the nodes that are listed as up last said of their disks. */
     Map<String, DiskRoom> rooms(ClusterState state) {
         return Map.copyOf(Maps.filterKeys(rooms, state::isUp));
     }

@@ -35,8 +35,8 @@ final class MetadataCalls {
      * @param slowDisk whether it has been slow for some time, or worse
      * @param stalled the started groups that the caller hosts, and of which it has no sound replica with a leader
      * @param failingMillis by group, for how long its replicas have kept failing
- * @param wishes as in {@link io.cutline.metadata.MetadataView#wishFor}
- */
+     * @param wishes as in {@link io.cutline.metadata.MetadataView#wishFor}
+     */
     record Poll(
             NodeInfo node,
             Stamp held,
@@ -48,7 +48,7 @@ final class MetadataCalls {
             @Since(7) @Added(tag = 7, skippable = true) Optional<DiskRoom> room,
             @Since(8) @Added(tag = 8, skippable = true) Set<UUID> stalled,
             @Since(8) @Added(tag = 9, skippable = true) Map<UUID, Long> failingMillis,
-@Since(9) @Added(tag = 20, skippable = true) Set<UUID> wishes) {}
+            @Since(9) @Added(tag = 20, skippable = true) Set<UUID> wishes) {}
 
     /**
      * The newest state that a node has stored, which may be from before its process began.

@@ -90,7 +90,7 @@ public final class MetadataClient implements MetadataView {
     private int nameRefusals;
     private volatile Optional<DiskRoom> room = Optional.empty();
     private volatile Set<UUID> stalled = Set.of();
-private volatile Set<UUID> wishes = Set.of();
+    private volatile Set<UUID> wishes = Set.of();
     private volatile Map<UUID, Long> failingMillis = Map.of();
     private volatile List<String> shunned = List.of();
 
@@ -548,7 +548,9 @@ private volatile Set<UUID> wishes = Set.of();
                                 hasSlowDisk.getAsBoolean(),
                                 Optional.of(witness()),
                                 room,
-                                stalled, failingMillis, wishes),
+                                stalled,
+                                failingMillis,
+                                wishes),
                         timeout)
                 .thenComposeAsync(
                         answer -> {
@@ -647,11 +649,11 @@ private volatile Set<UUID> wishes = Set.of();
     }
 
     @Override
-public void wishFor(Set<UUID> indices) {
-wishes = indices;
-}
+    public void wishFor(Set<UUID> indices) {
+        wishes = indices;
+    }
 
-public Optional<DiskRoom> reportedRoom() {
+    public Optional<DiskRoom> reportedRoom() {
         return room;
     }
 

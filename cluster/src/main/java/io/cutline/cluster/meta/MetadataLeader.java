@@ -1,10 +1,9 @@
 package io.cutline.cluster.meta;
 
 import io.cutline.cluster.disk.DiskRoom;
-import io.cutline.cluster.placement.Guests;
-
 import io.cutline.cluster.placement.Destinations;
 import io.cutline.cluster.placement.Disks;
+import io.cutline.cluster.placement.Guests;
 import io.cutline.cluster.placement.Outages;
 import io.cutline.cluster.placement.PlacementPlanner;
 import io.cutline.cluster.placement.Rooms;
@@ -402,7 +401,7 @@ final class MetadataLeader {
         }
         disks = heartbeats.disks(rebuildAfter, state, now);
         Map<String, DiskRoom> rooms = heartbeats.rooms(state);
-PlanInput input = new PlanInput(
+        PlanInput input = new PlanInput(
                 state.version(),
                 new PlacementPlanner.Conditions(
                         heartbeats.goneFor(rebuildAfter, absences, state, now),
@@ -414,14 +413,14 @@ PlanInput input = new PlanInput(
                         heartbeats.stalledGroups(state),
                         disks));
         Guests guests = new Guests(state, input.conditions(), heartbeats.wishes(), rooms);
-List<GroupChange> changes = guests.departures();
-if (changes.isEmpty() && !needsNoPlan.equals(Optional.of(input))) {
-changes = plan(state, input.conditions());
-needsNoPlan = changes.isEmpty() ? Optional.of(input) : needsNoPlan;
-}
-changes = changes.isEmpty() ? guests.arrivals() : changes;
-return changes.isEmpty() ? Optional.empty() : Optional.of(announced(changes));
-}
+        List<GroupChange> changes = guests.departures();
+        if (changes.isEmpty() && !needsNoPlan.equals(Optional.of(input))) {
+            changes = plan(state, input.conditions());
+            needsNoPlan = changes.isEmpty() ? Optional.of(input) : needsNoPlan;
+        }
+        changes = changes.isEmpty() ? guests.arrivals() : changes;
+        return changes.isEmpty() ? Optional.empty() : Optional.of(announced(changes));
+    }
 
     private static Command announced(List<GroupChange> changes) {
         changes.forEach(change -> LOG.info(
@@ -440,7 +439,8 @@ return changes.isEmpty() ? Optional.empty() : Optional.of(announced(changes));
     private List<GroupChange> plan(ClusterState state, PlacementPlanner.Conditions conditions) {
         Map<String, NodeInfo> nodes = new TreeMap<>(state.nodes());
         nodes.replaceAll((name, node) -> conditions.gone().contains(name) && !node.draining() ? node.asDown() : node);
-        List<GroupChange> changes = Guests.hiddenFrom(plain -> PlacementPlanner.plan(plain, conditions, destinations, random), state.withNodes(nodes));
+        List<GroupChange> changes = Guests.hiddenFrom(
+                plain -> PlacementPlanner.plan(plain, conditions, destinations, random), state.withNodes(nodes));
         return state.awaitsSecondVoter()
                 ? changes.stream()
                         .filter(change -> change.from().equals(state.metadata()))

@@ -1,22 +1,22 @@
 package io.cutline.cluster.placement;
 
-import java.util.function.Predicate;
-import io.cutline.metadata.GroupChange;
-import java.util.UUID;
-import io.cutline.metadata.NodeInfo;
 import io.cutline.cluster.disk.DiskRoom;
-import io.cutline.metadata.Learners;
-import java.util.ArrayList;
 import io.cutline.core.wire.WireLevel;
-import java.util.function.Function;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.GroupChange;
+import io.cutline.metadata.GroupInfo;
+import io.cutline.metadata.IndexInfo;
+import io.cutline.metadata.Learners;
+import io.cutline.metadata.NodeInfo;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import io.cutline.metadata.GroupInfo;
+import java.util.UUID;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
-import java.util.HashMap;
-import io.cutline.metadata.ClusterState;
-import java.util.List;
-import io.cutline.metadata.IndexInfo;
 
 /**
  * Gives a node learners of the small indices that it wishes for, so that its joins read them without a call. Such a <i>guest</i> is an
@@ -27,7 +27,10 @@ import io.cutline.metadata.IndexInfo;
  * @param rooms by node
  */
 public record Guests(
-        ClusterState state, PlacementPlanner.Conditions conditions, Map<String, Set<UUID>> wishes, Map<String, DiskRoom> rooms) {
+        ClusterState state,
+        PlacementPlanner.Conditions conditions,
+        Map<String, Set<UUID>> wishes,
+        Map<String, DiskRoom> rooms) {
     /** A leader sends each entry to every guest itself. */
     private static final int MOST_NODES = 16;
 
@@ -48,7 +51,8 @@ public record Guests(
         Map<GroupInfo, GroupInfo> real = new HashMap<>();
         hiding.forEach(change -> real.put(change.to(), change.from()));
         return planner.apply(state.withChanges(hiding)).stream()
-                .map(change -> real.containsKey(change.from()) ? keepingGuests(real.get(change.from()), change.to()) : change)
+                .map(change ->
+                        real.containsKey(change.from()) ? keepingGuests(real.get(change.from()), change.to()) : change)
                 .toList();
     }
 
@@ -68,7 +72,12 @@ public record Guests(
         List<String> guests = those(had.guests(), node -> !next.hosts().contains(node));
         Learners both = new Learners(
                 join(next.members(), those(had.members(), had.guests()::contains)),
-                join(next.target(), those(had.target(), node -> guests.contains(node) && !planned.target().contains(node))),
+                join(
+                        next.target(),
+                        those(
+                                had.target(),
+                                node -> guests.contains(node)
+                                        && !planned.target().contains(node))),
                 guests);
         return new GroupChange(from, planned.withLearners(both));
     }
@@ -80,8 +89,9 @@ public record Guests(
             for (GroupInfo group : index.groups()) {
                 Learners learners = group.learners();
                 if (!learners.guests().isEmpty() && hasMajority(group)) {
-                    List<String> staying =
-                            those(learners.target(), node -> !learners.guests().contains(node) || mayStay(node, index, group));
+                    List<String> staying = those(
+                            learners.target(),
+                            node -> !learners.guests().contains(node) || mayStay(node, index, group));
                     if (staying.size() < learners.target().size()) {
                         changes.add(new GroupChange(group, group.withLearners(learners.movingTo(staying))));
                     }
@@ -92,7 +102,8 @@ public record Guests(
     }
 
     private boolean hasMajority(GroupInfo group) {
-        return 2 * group.members().stream().filter(state::isUp).count() > group.members().size();
+        return 2 * group.members().stream().filter(state::isUp).count()
+                > group.members().size();
     }
 
     /** One that is being filled must not be waited for, since its group's other learners would be too. */
@@ -152,7 +163,10 @@ public record Guests(
                 && !conditions.unrest()
                 && conditions.stalled().isEmpty()
                 && rooms.keySet().containsAll(state.nodes().keySet())
-                && state.dataGroups().allMatch(group -> group.started() && !group.moving() && !group.learners().moving());
+                && state.dataGroups()
+                        .allMatch(group -> group.started()
+                                && !group.moving()
+                                && !group.learners().moving());
     }
 
     /** It gets all the groups that it lacks, or none, since one is enough to need the call. */
@@ -162,7 +176,9 @@ public record Guests(
         }
         long lacked = index.groups().stream().filter(group -> !group.isOn(node)).count();
         long held = state.dataGroups().filter(group -> group.isOn(node)).count();
-        long asGuest = state.dataGroups().filter(group -> group.learners().guests().contains(node)).count();
+        long asGuest = state.dataGroups()
+                .filter(group -> group.learners().guests().contains(node))
+                .count();
         return index.isWhole()
                 && !index.lostWrites()
                 && asGuest + lacked <= MOST_GROUPS_OF_A_NODE

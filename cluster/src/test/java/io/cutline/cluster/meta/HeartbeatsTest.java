@@ -80,5 +80,8 @@ class HeartbeatsTest {
                 false,
                 Optional.empty(),
                 Optional.empty(),
-                Set.of(), Map.of(), Set.of()); }
+                Set.of(),
+                Map.of(),
+                Set.of());
+    }
 }

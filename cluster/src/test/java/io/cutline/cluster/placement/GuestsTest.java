@@ -1,27 +1,26 @@
 package io.cutline.cluster.placement;
 
-import java.util.SplittableRandom;
-import io.cutline.metadata.GroupChange;
-import java.util.UUID;
-import io.cutline.metadata.NodeInfo;
-import io.cutline.cluster.disk.DiskRoom;
-import org.junit.jupiter.api.Test;
-import io.cutline.metadata.Learners;
-import io.cutline.metadata.IndexSettings;
-import java.util.Map;
-import java.util.Set;
-import io.cutline.metadata.GroupInfo;
-import java.util.TreeMap;
-import java.util.HashSet;
-import java.util.HashMap;
-import io.cutline.core.data.Mapping;
-import io.cutline.metadata.ClusterState;
-import java.util.List;
-import io.cutline.metadata.IndexInfo;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutline.cluster.disk.DiskRoom;
+import io.cutline.core.data.Mapping;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.GroupChange;
+import io.cutline.metadata.GroupInfo;
+import io.cutline.metadata.IndexInfo;
+import io.cutline.metadata.IndexSettings;
+import io.cutline.metadata.Learners;
+import io.cutline.metadata.NodeInfo;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 class GuestsTest {
     private static final UUID SMALL = new UUID(0, 1);
@@ -102,7 +101,9 @@ class GuestsTest {
         settle();
 
         assertThat(groups()).noneMatch(group -> group.isOn("n0"));
-        assertThat(groups()).allMatch(group -> group.withoutGuests().readers().size() == 3 && group.members().size() == 3);
+        assertThat(groups())
+                .allMatch(group -> group.withoutGuests().readers().size() == 3
+                        && group.members().size() == 3);
     }
 
     @Test
@@ -111,7 +112,9 @@ class GuestsTest {
 
         setReplicas(3);
         settle();
-        assertThat(groups()).allMatch(group -> group.withoutGuests().readers().size() == 4 && group.readers().size() == 6);
+        assertThat(groups())
+                .allMatch(group -> group.withoutGuests().readers().size() == 4
+                        && group.readers().size() == 6);
 
         setReplicas(0);
         settle();
@@ -135,21 +138,27 @@ class GuestsTest {
 
     /** Until nothing more is planned. */
     private void settle() {
-        var conditions = new PlacementPlanner.Conditions(gone, Outages.NONE, Set.of(), false, Map.of(), Set.of(), Disks.SOUND);
+        var conditions =
+                new PlacementPlanner.Conditions(gone, Outages.NONE, Set.of(), false, Map.of(), Set.of(), Disks.SOUND);
         for (int round = 0; ; round++) {
             assertThat(round).isLessThan(50);
             Guests guests = new Guests(state, conditions, wishes, rooms);
             List<GroupChange> changes = guests.departures();
             if (changes.isEmpty()) {
-                changes = Guests.hiddenFrom(plain -> PlacementPlanner.plan(plain, conditions, destinations, random), state);
+                changes = Guests.hiddenFrom(
+                        plain -> PlacementPlanner.plan(plain, conditions, destinations, random), state);
             }
             changes = changes.isEmpty() ? guests.arrivals() : changes;
             if (changes.isEmpty()) {
                 return;
             }
             assertThat(changes).allMatch(change -> groups().contains(change.from()));
-            assertThat(changes).noneMatch(change -> change.to().target().size() < 3 && !change.to().learners().hosts().isEmpty());
-            assertThat(changes).noneMatch(change -> change.to().learners().target().stream().anyMatch(change.to().target()::contains));
+            assertThat(changes)
+                    .noneMatch(change -> change.to().target().size() < 3
+                            && !change.to().learners().hosts().isEmpty());
+            assertThat(changes)
+                    .noneMatch(change -> change.to().learners().target().stream()
+                            .anyMatch(change.to().target()::contains));
             state = state.withChanges(changes);
             finishMoves();
         }
@@ -159,7 +168,8 @@ class GuestsTest {
         state = state.withChanges(state.dataGroups()
                 .map(group -> {
                     GroupInfo arrived = group.settledOn(group.target());
-                    return new GroupChange(group, arrived.withLearners(arrived.learners().settled()));
+                    return new GroupChange(
+                            group, arrived.withLearners(arrived.learners().settled()));
                 })
                 .toList());
     }

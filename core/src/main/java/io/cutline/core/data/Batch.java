@@ -123,26 +123,24 @@ public record Batch(int rows, List<Vector> columns) {
             return batches.getFirst();
         }
         int rows = 0;
-for (Batch batch : batches) {
-rows = Math.addExact(rows, batch.rows());
-}
+        for (Batch batch : batches) {
+            rows = Math.addExact(rows, batch.rows());
+        }
         List<Vector> columns = new ArrayList<>(types.size());
         for (Type type : types) {
             List<Vector> parts = new ArrayList<>(batches.size());
-for (Batch batch : batches) {
-if (batch.rows() > 0) {
-parts.add(batch.column(columns.size()));
-}
-}
-columns.add(concat(type, parts, rows));
+            for (Batch batch : batches) {
+                if (batch.rows() > 0) {
+                    parts.add(batch.column(columns.size()));
+                }
+            }
+            columns.add(concat(type, parts, rows));
         }
         return new Batch(rows, columns);
     }
 
     private static Vector concat(Type type, List<Vector> parts, int rows) {
-        Optional<Vector> text = type == Type.TEXT && rows > 0
-                ? concatText(parts, rows)
-                : Optional.empty();
+        Optional<Vector> text = type == Type.TEXT && rows > 0 ? concatText(parts, rows) : Optional.empty();
         if (text.isPresent()) {
             return text.get();
         }
@@ -155,23 +153,23 @@ columns.add(concat(type, parts, rows));
     /** Empty if most of it is strings already, or some is wide. */
     private static Optional<Vector> concatText(List<Vector> parts, int rows) {
         List<CodedText> coded = new ArrayList<>(parts.size());
-long strings = 0;
-for (Vector part : parts) {
-coded.add(ObjectVector.codesOf(part));
-strings += coded.getLast() == null && ObjectVector.utf8Of(part) == null ? part.size() : 0;
-}
+        long strings = 0;
+        for (Vector part : parts) {
+            coded.add(ObjectVector.codesOf(part));
+            strings += coded.getLast() == null && ObjectVector.utf8Of(part) == null ? part.size() : 0;
+        }
         Optional<CodedText> whole = coded.contains(null) ? Optional.empty() : CodedText.concat(coded, rows);
         if (whole.isPresent()) {
             return whole.map(ObjectVector::new);
         }
-        
+
         if (2 * strings >= rows || rows > Utf8Text.MOST_ROWS) {
             return Optional.empty();
         }
         List<Utf8Text> texts = new ArrayList<>(parts.size());
-for (Vector part : parts) {
-texts.add(ObjectVector.encoded(part));
-}
+        for (Vector part : parts) {
+            texts.add(ObjectVector.encoded(part));
+        }
         return texts.contains(null) ? Optional.empty() : Optional.of(new ObjectVector(Utf8Text.concat(texts, rows)));
     }
 
@@ -185,9 +183,9 @@ texts.add(ObjectVector.encoded(part));
     /** As {@link ObjectVector#spelled}, for every column. */
     public Batch spelled() {
         List<Vector> spelled = new ArrayList<>(columns.size());
-for (Vector column : columns) {
-spelled.add(ObjectVector.spelled(column));
-}
-return new Batch(rows, spelled);
+        for (Vector column : columns) {
+            spelled.add(ObjectVector.spelled(column));
+        }
+        return new Batch(rows, spelled);
     }
 }

@@ -91,14 +91,14 @@ final class RecordCodec implements Codec<Object> {
             // Read once, since it may rise between counting the fields and writing them.
             int level = WireLevel.ofProcess().inForce();
             Object[] contents = new Object[added.length];
-int present = 0;
-for (int i = 0; i < added.length; i++) {
-Object content = added[i].field().accessor().invoke(value);
-if (added[i].isWritten(content, level)) {
-contents[i] = content;
-present++;
-}
-}
+            int present = 0;
+            for (int i = 0; i < added.length; i++) {
+                Object content = added[i].field().accessor().invoke(value);
+                if (added[i].isWritten(content, level)) {
+                    contents[i] = content;
+                    present++;
+                }
+            }
             out.writeCount(2 * original.length + (present > 0 ? 1 : 0));
             for (Field field : original) {
                 field.codec().write(out, field.accessor().invoke(value));
@@ -113,11 +113,11 @@ present++;
     }
 
     /** @param contents null for each that is left out */
-private void writeAdded(WireOut out, Object[] contents) {
-for (int i = 0; i < added.length; i++) {
-AddedField each = added[i];
-Object content = contents[i];
-if (content != null) {
+    private void writeAdded(WireOut out, Object[] contents) {
+        for (int i = 0; i < added.length; i++) {
+            AddedField each = added[i];
+            Object content = contents[i];
+            if (content != null) {
                 WireLevel.require(each.since(), each.field().accessor().getName());
                 out.writeCount(each.tag());
                 out.writeBoolean(each.skippable());

@@ -1,18 +1,16 @@
 package io.cutline.exec.coordinator;
 
-import io.cutline.metadata.MetadataView;
-import io.cutline.core.rpc.Scheduler;
-
-import java.time.Duration;
-import io.cutline.metadata.IndexInfo;
 import io.cutline.core.knob.Knob;
+import io.cutline.core.rpc.Scheduler;
+import io.cutline.metadata.IndexInfo;
+import io.cutline.metadata.MetadataView;
+import java.time.Duration;
 import java.util.Arrays;
-import java.util.UUID;
 import java.util.HashSet;
-import java.util.Set;
 import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
-
 import java.util.concurrent.atomic.LongAdder;
 
 /**
@@ -53,12 +51,12 @@ final class GuestDemand {
     private final Map<UUID, Use> uses = new ConcurrentHashMap<>();
 
     static GuestDemand toldTo(MetadataView catalog, Scheduler scheduler) {
-GuestDemand demand = new GuestDemand();
-scheduler.repeat(PERIOD, () -> catalog.wishFor(demand.endPeriod()));
-return demand;
-}
+        GuestDemand demand = new GuestDemand();
+        scheduler.repeat(PERIOD, () -> catalog.wishFor(demand.endPeriod()));
+        return demand;
+    }
 
-/** @param mostDocuments of any index that its query reads */
+    /** @param mostDocuments of any index that its query reads */
     void noteScan(IndexInfo index, long[] seqNos, double documents, double mostDocuments) {
         if (documents <= MOST_DOCUMENTS && SMALLER_BY * documents <= mostDocuments) {
             Use use = uses.get(index.uuid());
@@ -76,7 +74,8 @@ return demand;
         uses.forEach((index, use) -> {
             long scans = use.scans.sumThenReset();
             long written = Arrays.stream(use.seqNos).sum();
-            boolean repays = scans >= SCANS_IN_A_PERIOD.value() && written - use.writtenBefore <= WRITES_PER_SCAN * scans;
+            boolean repays =
+                    scans >= SCANS_IN_A_PERIOD.value() && written - use.writtenBefore <= WRITES_PER_SCAN * scans;
             use.writtenBefore = written;
             use.busyPeriods = repays ? Math.min(use.busyPeriods + 1, PERIODS_IN_A_ROW) : 0;
             use.periodsLeft = use.busyPeriods == PERIODS_IN_A_ROW ? PERIODS_KEPT : Math.max(0, use.periodsLeft - 1);

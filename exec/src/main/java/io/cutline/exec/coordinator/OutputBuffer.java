@@ -140,10 +140,10 @@ final class OutputBuffer {
 
     private void add(List<Charged> pieces) {
         long bytes = 0;
-for (Charged piece : pieces) {
-bytes += piece.bytes();
-}
-memory.add(bytes);
+        for (Charged piece : pieces) {
+            bytes += piece.bytes();
+        }
+        memory.add(bytes);
         batches.addAll(pieces);
     }
 

@@ -1,7 +1,5 @@
 package io.cutline.exec.coordinator;
 
-import io.cutline.plan.algebra.Lists;
-
 import io.cutline.core.data.Batch;
 import io.cutline.core.memory.Memory;
 import io.cutline.exec.operator.ApplyOperator;
@@ -13,6 +11,7 @@ import io.cutline.exec.operator.HashBuilder;
 import io.cutline.exec.operator.NewRows;
 import io.cutline.exec.operator.Sink;
 import io.cutline.exec.spill.Spill;
+import io.cutline.plan.algebra.Lists;
 import io.cutline.plan.logical.Plan;
 import io.cutline.plan.physical.JoinMethod;
 import io.cutline.plan.physical.PhysicalPlan;

@@ -1,7 +1,5 @@
 package io.cutline.exec.coordinator;
 
-import java.util.Collections;
-
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Type;
@@ -27,6 +25,7 @@ import io.cutline.plan.physical.ShardCursor;
 import io.cutline.plan.physical.StageSplit;
 import io.cutline.plan.physical.Step;
 import io.cutline.shard.ScanSpec;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -209,7 +208,10 @@ final class ScanRun {
                 : 1;
         double copies =
                 Math.min(KeySet.Receivers.MOST_FELT, share * index.groups().size());
-        return !Lists.any(steps, step -> step instanceof Step.Probe probe && probe.table() == number
+        return !Lists.any(
+                steps,
+                step -> step instanceof Step.Probe probe
+                        && probe.table() == number
                         && probe.isLookup()
                         && share * (double) probe.lookups() * BYTES_PER_FETCHED_ROW
                                 < (double) table.sizeInBytes() * copies);
@@ -217,20 +219,23 @@ final class ScanRun {
 
     /** The longest list of text whose column the scan gives once, and does not check again after the shards have. */
     private Optional<KeyFilter> lateKey(List<KeyFilter> shortestFirst) {
-ScanSpec spec = filledIn;
-for (KeyFilter key : shortestFirst.reversed()) {
-Column column = spec.columns().get(key.column());
-if (column.type() == Type.TEXT
-&& !column.isId()
-&& ((JoinTable) table(key.table())).hasSingleKey()
-&& spec.output().contains(key.column())
-&& Collections.frequency(Lists.map(spec.output(), spec.columns()::get), column) == 1
-&& (spec.mostTerms() <= scans.maxTerms(scan) || Exprs.columns(spec.filter()).stream().mapToObj(spec.columns()::get).noneMatch(column::equals))) {
-return Optional.of(key);
-}
-}
-return Optional.empty();
-}
+        ScanSpec spec = filledIn;
+        for (KeyFilter key : shortestFirst.reversed()) {
+            Column column = spec.columns().get(key.column());
+            if (column.type() == Type.TEXT
+                    && !column.isId()
+                    && ((JoinTable) table(key.table())).hasSingleKey()
+                    && spec.output().contains(key.column())
+                    && Collections.frequency(Lists.map(spec.output(), spec.columns()::get), column) == 1
+                    && (spec.mostTerms() <= scans.maxTerms(scan)
+                            || Exprs.columns(spec.filter()).stream()
+                                    .mapToObj(spec.columns()::get)
+                                    .noneMatch(column::equals))) {
+                return Optional.of(key);
+            }
+        }
+        return Optional.empty();
+    }
 
     private Fragment fragment(ScanSpec spec, List<KeyFilter> keys, List<Step> onWorkers, Optional<KeyFilter> late) {
         Map<Integer, ConciseTable> concise = new TreeMap<>();

@@ -1,11 +1,7 @@
 package io.cutline.exec.coordinator;
 
-import java.util.Set;
-import java.util.HashSet;
-
-import io.cutline.core.cpu.Priority;
-
 import io.cutline.core.cpu.CpuScheduler;
+import io.cutline.core.cpu.Priority;
 import io.cutline.core.cpu.Task;
 import io.cutline.core.data.Column;
 import io.cutline.core.expr.Expr;
@@ -44,10 +40,12 @@ import io.cutline.shard.ScanSpec;
 import io.cutline.shard.join.Origin;
 import io.cutline.shard.numbering.NumberSet;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -110,9 +108,8 @@ final class Scans implements PhysicalPlanner.Counts {
 
     private volatile boolean withoutNumbers;
 
-/** Of any index that it has counted. Two threads may race, which costs only a hint. */
-private volatile double mostDocuments;
-
+    /** Of any index that it has counted. Two threads may race, which costs only a hint. */
+    private volatile double mostDocuments;
 
     /** The filters that a prepared plan leaves open, by identity, each with this run's constants. Set before any scan begins. */
     private IdentityHashMap<Expr, Expr> filledIn = NO_FILTERS;
@@ -230,14 +227,14 @@ private volatile double mostDocuments;
     }
 
     private void noteScan(IndexInfo index, double count) {
-noteDocuments(index.name(), count);
-if (CpuScheduler.inheritedPriority() != Priority.BACKGROUND) {
-coordinator.guests().noteScan(index, query.cut().seqNos(index), count, mostDocuments);
-}
-}
+        noteDocuments(index.name(), count);
+        if (CpuScheduler.inheritedPriority() != Priority.BACKGROUND) {
+            coordinator.guests().noteScan(index, query.cut().seqNos(index), count, mostDocuments);
+        }
+    }
 
-void noteDocuments(String index, double count) {
-mostDocuments = Math.max(mostDocuments, count);
+    void noteDocuments(String index, double count) {
+        mostDocuments = Math.max(mostDocuments, count);
         documents.merge(index, count, Math::max);
     }
 
@@ -526,10 +523,10 @@ mostDocuments = Math.max(mostDocuments, count);
 
     private static int setsAmong(List<GroupInfo> groups) {
         Set<String> readers = new HashSet<>();
-for (GroupInfo group : groups) {
-readers.addAll(group.readers());
-}
-int nodes = readers.size();
+        for (GroupInfo group : groups) {
+            readers.addAll(group.readers());
+        }
+        int nodes = readers.size();
         return Math.clamp(nodes / Math.max(1, groups.getFirst().readers().size()), 1, groups.size());
     }
 

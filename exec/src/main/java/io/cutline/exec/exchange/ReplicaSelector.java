@@ -55,7 +55,7 @@ final class ReplicaSelector {
     private final ExchangeManager exchanges;
     private final Team team;
     private final boolean sparing;
-private final boolean asGuest;
+    private final boolean asGuest;
     private final double nanosPerShard;
     private final double newNodeNanos;
     private final long nowNanos;
@@ -68,8 +68,8 @@ private final boolean asGuest;
      * @param asGuest whether this node has the index only to save calls. Such a scan costs it about what asking would, so its own
      *     queue is no reason to ask
      */
-ReplicaSelector(ExchangeManager exchanges, Team team, double nanosPerShard, boolean asGuest) {
-this.asGuest = asGuest;
+    ReplicaSelector(ExchangeManager exchanges, Team team, double nanosPerShard, boolean asGuest) {
+        this.asGuest = asGuest;
         this.team = team;
         this.exchanges = exchanges;
         sparing = exchanges.health.timings().areSparing();
@@ -109,7 +109,7 @@ this.asGuest = asGuest;
         Candidate candidate = new Candidate(node, node.equals(exchanges.transport.self()));
         boolean suspect = peer.isSuspect();
         double waitNanos = asGuest && candidate.self ? 0 : peer.waitNanos(team, nowNanos);
-candidate.busyNanos = waitNanos + (suspect ? SUSPECT_NANOS : 0);
+        candidate.busyNanos = waitNanos + (suspect ? SUSPECT_NANOS : 0);
         if (sparing) {
             // A small node that only stalled is needed again at once, since one twin cannot do the work of three.
             candidate.busyNanos += !candidate.self && peer.sitsOut(nowNanos) ? ON_TRIAL_NANOS : 0;

@@ -159,8 +159,13 @@ final class ScanStage implements Stage<Packed> {
 
     @Override
     public boolean assign(List<Split> splits, BiConsumer<String, List<Split>> send) {
-        boolean asGuest = !splits.isEmpty() && index.groupOf(splits.getFirst().homeShard()).learners().guests().contains(exchanges.transport.self());
-ReplicaSelector selector = new ReplicaSelector(exchanges, team, job.byJoinIndex() ? 0 : latency.nanosPerShard(), asGuest);
+        boolean asGuest = !splits.isEmpty()
+                && index.groupOf(splits.getFirst().homeShard())
+                        .learners()
+                        .guests()
+                        .contains(exchanges.transport.self());
+        ReplicaSelector selector =
+                new ReplicaSelector(exchanges, team, job.byJoinIndex() ? 0 : latency.nanosPerShard(), asGuest);
         boolean all = selector.addAll(splits);
         selector.forEachRequest(send);
         if (!shadowed) {

@@ -1,12 +1,11 @@
 package io.cutline.exec.operator;
 
-import io.cutline.plan.algebra.Lists;
-
 import io.cutline.core.data.Batch;
 import io.cutline.core.data.LongVector;
 import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
 import io.cutline.core.expr.value.Values;
+import io.cutline.plan.algebra.Lists;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -1,7 +1,5 @@
 package io.cutline.exec.task;
 
-import java.util.ArrayList;
-
 import io.cutline.core.data.Column;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Exprs;
@@ -19,6 +17,7 @@ import io.cutline.plan.physical.KeyFilter;
 import io.cutline.plan.physical.LateKey;
 import io.cutline.plan.physical.Step;
 import io.cutline.shard.ScanSpec;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -68,9 +67,9 @@ public record Fragment(
 
     private List<InMemoryTable> allTables() {
         List<InMemoryTable> all = new ArrayList<>();
-tables.forEach((_, table) -> all.add(table));
-conciseTables.forEach((_, table) -> all.add(table));
-return all;
+        tables.forEach((_, table) -> all.add(table));
+        conciseTables.forEach((_, table) -> all.add(table));
+        return all;
     }
 
     long tableBytes() {
@@ -154,7 +153,9 @@ return all;
 
     /** Whether about as many rows leave as the scan finds. */
     boolean givesEachRow() {
-        return Lists.all(steps, step -> step instanceof Step.Filter || step instanceof Step.Project || step instanceof Step.Probe);
+        return Lists.all(
+                steps,
+                step -> step instanceof Step.Filter || step instanceof Step.Project || step instanceof Step.Probe);
     }
 
     /** Equal for fragments that differ only in their constants and have about as many keys, and so cost about the same. */

@@ -22,7 +22,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
 
 /**
  * The worker's part in a join by numbers. A join index gives rows in no order, so they are read for a range of places at a time, and a
@@ -62,8 +61,12 @@ final class IndexJoinTask extends NumbersTask {
         while (!rest.isEmpty()) {
             // Shards that are ahead of the others wait for them.
             ShardBatch first = new ShardBatch(rest).furthestBehind();
-            List<Readers.Position> ahead = first.shards().size() == rest.size() ? List.of() : Lists.filter(rest, shard -> shard.cursor().batch() > first.batch());
-int end = ahead.isEmpty() ? places : new ShardBatch(ahead).furthestBehind().batch();
+            List<Readers.Position> ahead = first.shards().size() == rest.size()
+                    ? List.of()
+                    : Lists.filter(rest, shard -> shard.cursor().batch() > first.batch());
+            int end = ahead.isEmpty()
+                    ? places
+                    : new ShardBatch(ahead).furthestBehind().batch();
             Optional<List<Readers.Position>> moved = Chance.DECLINE.isForced()
                     ? Optional.empty()
                     : first.isMidway() ? readKey(first) : readRange(first, end);
@@ -79,8 +82,10 @@ int end = ahead.isEmpty() ? places : new ShardBatch(ahead).furthestBehind().batc
             if (moved.isEmpty()) {
                 return new Outcome(rows, List.of(), bytes, List.of(), rest, visited);
             }
-            rest = Lists.filter(Lists.concat(moved.get(), ahead), shard -> wanted && shard.cursor().batch() < places);
-rest.sort(Comparator.comparingInt(shard -> shard.cursor().shard()));
+            rest = Lists.filter(
+                    Lists.concat(moved.get(), ahead),
+                    shard -> wanted && shard.cursor().batch() < places);
+            rest.sort(Comparator.comparingInt(shard -> shard.cursor().shard()));
             if (isTimeToReply(bytes)) {
                 break;
             }

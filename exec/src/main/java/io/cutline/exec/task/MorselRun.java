@@ -1,7 +1,5 @@
 package io.cutline.exec.task;
 
-import java.util.ArrayList;
-
 import com.google.common.collect.Iterables;
 import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.data.Batch;
@@ -18,6 +16,7 @@ import io.cutline.shard.join.IndexJoin;
 import io.cutline.shard.join.Morsels;
 import io.cutline.shard.join.Totaller;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
@@ -28,7 +27,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 
 /**
  * Takes the morsels of one range through a fragment's steps. It starts on one thread, and spreads over the idle cores if it turns
@@ -165,13 +163,13 @@ final class MorselRun {
         }
 
         void addFeedsTo(List<Feed> feeds) {
-if (states != null) {
-feeds.add(states);
-}
-if (rows != null) {
-feeds.add(rows);
-}
-}
+            if (states != null) {
+                feeds.add(states);
+            }
+            if (rows != null) {
+                feeds.add(rows);
+            }
+        }
     }
 
     private void noteEnd(Feed feed) {
@@ -205,10 +203,10 @@ feeds.add(rows);
 
     long visited() {
         long rows = visited.sum();
-for (Lane lane : lanes) {
-rows += lane.totaller == null ? 0 : lane.totaller.visited();
-}
-return rows;
+        for (Lane lane : lanes) {
+            rows += lane.totaller == null ? 0 : lane.totaller.visited();
+        }
+        return rows;
     }
 
     boolean overflowed() {
@@ -226,9 +224,9 @@ return rows;
             return List.of(matchedWords());
         }
         List<Feed> feeds = new ArrayList<>(2);
-for (Lane lane : lanes) {
-lane.addFeedsTo(feeds);
-}
+        for (Lane lane : lanes) {
+            lane.addFeedsTo(feeds);
+        }
         Sink merge = largest.map(Sink.class::cast)
                 .orElseGet(() ->
                         context.open(feeds.size() > 1 ? fragment.fragment().merge() : List.of(), output));

@@ -1,7 +1,5 @@
 package io.cutline.exec.task;
 
-import io.cutline.plan.algebra.Lists;
-
 import io.cutline.core.data.Batch;
 import io.cutline.core.data.LongVector;
 import io.cutline.core.data.Type;
@@ -9,6 +7,7 @@ import io.cutline.core.data.Vector;
 import io.cutline.core.expr.AggregateCall;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Exprs;
+import io.cutline.plan.algebra.Lists;
 import io.cutline.plan.physical.Step;
 import io.cutline.shard.join.Totaller;
 import java.util.ArrayList;
@@ -24,7 +23,9 @@ import java.util.OptionalInt;
 record ScanAggregate(Step.Aggregate step, Totaller.Request request, List<Integer> summedAt) {
     /** @param before the steps between the scan and the aggregate */
     static Optional<ScanAggregate> of(List<Step> before, Step.Aggregate step) {
-        OptionalInt groupBy = step.groupBy().isEmpty() ? OptionalInt.empty() : OptionalInt.of(sourceOf(step.groupBy().getFirst(), before));
+        OptionalInt groupBy = step.groupBy().isEmpty()
+                ? OptionalInt.empty()
+                : OptionalInt.of(sourceOf(step.groupBy().getFirst(), before));
         if (step.phase() != Step.Aggregate.Phase.PARTIAL
                 || step.groupBy().size() > 1
                 || groupBy.orElse(0) < 0
@@ -33,22 +34,21 @@ record ScanAggregate(Step.Aggregate step, Totaller.Request request, List<Integer
             return Optional.empty();
         }
         List<Integer> summed = new ArrayList<>();
-List<Integer> summedAt = new ArrayList<>();
-for (AggregateCall call : step.calls()) {
-Integer source = call.args().isEmpty() ? null : sourceOf(call.args().getFirst(), before);
-if (source != null && !summed.contains(source)) {
-summed.add(source);
-}
-summedAt.add(summed.indexOf(source));
-}
+        List<Integer> summedAt = new ArrayList<>();
+        for (AggregateCall call : step.calls()) {
+            Integer source = call.args().isEmpty() ? null : sourceOf(call.args().getFirst(), before);
+            if (source != null && !summed.contains(source)) {
+                summed.add(source);
+            }
+            summedAt.add(summed.indexOf(source));
+        }
         return summed.contains(-1)
                 ? Optional.empty()
                 : Optional.of(new ScanAggregate(step, new Totaller.Request(groupBy, summed), summedAt));
     }
 
     private static boolean keepsEveryRow(Step step) {
-        return step instanceof Step.Project project
-                && !Lists.any(project.columns(), Exprs::canFail);
+        return step instanceof Step.Project project && !Lists.any(project.columns(), Exprs::canFail);
     }
 
     private static boolean isTotal(AggregateCall call, List<Type> types) {

@@ -82,9 +82,11 @@ final class SelectTask extends NumbersTask {
                 }
             }
             Map<Boolean, List<Readers.Position>> wanted = select.only()
-.map(only -> shards.stream().collect(Collectors.partitioningBy(shard -> only.has(shard.cursor().shard()))))
-.orElseGet(() -> Map.of(true, shards, false, List.of()));
-readEach(slices(wanted.get(true)), true, readers -> scanner.select(readers, account));
+                    .map(only -> shards.stream()
+                            .collect(Collectors.partitioningBy(
+                                    shard -> only.has(shard.cursor().shard()))))
+                    .orElseGet(() -> Map.of(true, shards, false, List.of()));
+            readEach(slices(wanted.get(true)), true, readers -> scanner.select(readers, account));
             readEach(
                     ShardBatch.of(wanted.get(false), 1, Long.MAX_VALUE),
                     false,
@@ -109,10 +111,12 @@ readEach(slices(wanted.get(true)), true, readers -> scanner.select(readers, acco
     /** The shards of a slice share the rows of their values, so there are no more slices than can run at once. */
     private List<ShardBatch> slices(List<Readers.Position> shards) {
         int count = Math.clamp(Readers.documentsOf(shards) / SLICE_DOCUMENTS.value(), 1, cpu.cores());
-return count == 1 && !shards.isEmpty() ? List.of(new ShardBatch(shards)) : shards.stream()
-.gather(Gatherers.windowFixed(Math.max(1, Math.ceilDiv(shards.size(), count))))
-.map(ShardBatch::new)
-.toList();
+        return count == 1 && !shards.isEmpty()
+                ? List.of(new ShardBatch(shards))
+                : shards.stream()
+                        .gather(Gatherers.windowFixed(Math.max(1, Math.ceilDiv(shards.size(), count))))
+                        .map(ShardBatch::new)
+                        .toList();
     }
 
     private Selection selectNone(List<ShardReader> readers, Column key) {
@@ -139,8 +143,8 @@ return count == 1 && !shards.isEmpty() ? List.of(new ShardBatch(shards)) : shard
             CpuScheduler.forEach(slices.size(), read);
         } else {
             for (int at = 0; at < slices.size(); at++) {
-read.accept(at);
-}
+                read.accept(at);
+            }
         }
     }
 
@@ -155,10 +159,11 @@ read.accept(at);
 
     private synchronized void add(ShardBatch slice, Selection selection) {
         if (!selection.declined().isEmpty()) {
-slice.shards().stream()
-                .filter(shard -> selection.declined().contains(shard.cursor().shard()))
-                .forEach(declined::add);
-}
+            slice.shards().stream()
+                    .filter(shard ->
+                            selection.declined().contains(shard.cursor().shard()))
+                    .forEach(declined::add);
+        }
         selections.add(selection);
         bytes += ScanReply.Rows.bytesOf(selection);
         visited += selection.size();

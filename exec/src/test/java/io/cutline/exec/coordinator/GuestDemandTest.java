@@ -1,12 +1,12 @@
 package io.cutline.exec.coordinator;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.cutline.metadata.IndexInfo;
 import io.cutline.metadata.IndexSettings;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
-
-import static org.assertj.core.api.Assertions.assertThat;
 
 class GuestDemandTest {
     private static final IndexInfo INDEX =
@@ -42,7 +42,8 @@ class GuestDemandTest {
             assertThat(isWantedAfter(500, 100, 60_000, 4e6)).isFalse();
         }
         for (int period = 0; period < 3; period++) {
-            assertThat(isWantedAfter(500, 0, 600_000, 4e7) || isWantedAfter(500, 0, 60_000, 100_000)).isFalse();
+            assertThat(isWantedAfter(500, 0, 600_000, 4e7) || isWantedAfter(500, 0, 60_000, 100_000))
+                    .isFalse();
         }
     }
 }

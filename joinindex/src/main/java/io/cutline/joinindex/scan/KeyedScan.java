@@ -42,17 +42,17 @@ final class KeyedScan {
         this.keys = keys;
         List<CodeCondition> others = new ArrayList<>();
         for (Condition condition : filter.conditions()) {
-if (!SlabQuery.isImplied(condition, keys.field())) {
-others.add((CodeCondition) condition);
-}
-}
+            if (!SlabQuery.isImplied(condition, keys.field())) {
+                others.add((CodeCondition) condition);
+            }
+        }
         others.remove(keys);
         boolean places = keys instanceof InList list && list.values().keepsPlaces();
         List<Integer> sources = new ArrayList<>(output.size());
-for (SharedField field : output) {
-sources.add(places && field.equals(keys.field()) ? 0 : SlabQuery.sourceOf(field, keys.field()));
-}
-query = new SlabQuery(
+        for (SharedField field : output) {
+            sources.add(places && field.equals(keys.field()) ? 0 : SlabQuery.sourceOf(field, keys.field()));
+        }
+        query = new SlabQuery(
                 others,
                 filter.residue(),
                 fields,
@@ -114,11 +114,11 @@ query = new SlabQuery(
 
     private static boolean givesPlaces(Filter filter) {
         for (Condition condition : filter.conditions()) {
-if (condition instanceof InList list && list.values().keepsPlaces()) {
-return true;
-}
-}
-return false;
+            if (condition instanceof InList list && list.values().keepsPlaces()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private static boolean isByCodes(Condition condition) {

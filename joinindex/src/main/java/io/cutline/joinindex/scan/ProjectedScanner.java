@@ -1,7 +1,6 @@
 package io.cutline.joinindex.scan;
 
 import io.cutline.core.data.Column;
-
 import io.cutline.core.expr.SortKey;
 import io.cutline.core.memory.Reservation;
 import io.cutline.joinindex.build.ProjectedRows;
@@ -31,11 +30,11 @@ public final class ProjectedScanner implements Scanner {
 
     public static boolean canProject(ScanSpec spec) {
         for (Column column : spec.columns()) {
-if (column.type().isArray()) {
-return false;
-}
-}
-return true;
+            if (column.type().isArray()) {
+                return false;
+            }
+        }
+        return true;
     }
 
     @Override

@@ -10,7 +10,9 @@ import io.cutline.net.transport.ClockReading;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -32,6 +34,8 @@ public final class SecondClock implements OtherClocks {
     private static final long MOST_WIDENING_GAP_NANOS = Duration.ofMillis(100).toNanos();
 
     private static final int WIDEN_BY = 3;
+
+    private static final long BYSTANDER_AFTER_NANOS = Duration.ofSeconds(1).toNanos();
 
     /** A caller that comes while probes are out shares the next ones, but does not wait for a distant peer to answer these. */
     private static final long MOST_SHARING_NANOS = Duration.ofMillis(2).toNanos();
@@ -61,6 +65,14 @@ public final class SecondClock implements OtherClocks {
     private volatile boolean outOfReach;
     private Optional<String> quickest = Optional.empty();
     private List<String> quickestTwo = List.of();
+
+    /** One of those two that answers no task. Where tasks bring one peer's word and two are needed, it alone is probed. */
+    private volatile Optional<String> bystander = Optional.empty();
+
+    /** When each peer last answered a task. */
+    private final Map<String, Long> taskNanos = new HashMap<>();
+
+    private volatile boolean oneReplyComes;
     private int probedPeers;
     private long chosenNanos;
     private long probedNanos = Long.MIN_VALUE;
@@ -134,20 +146,28 @@ public final class SecondClock implements OtherClocks {
                 if (twiceNanos < probedNanos && peers.vouchedTwiceNanos() >= probedNanos) {
                     quickestTwo = peers.lastTwoVouchers();
                 }
+                if (quickestTwo.contains(reading.node()) && !hasTasks(reading.node(), reading.sentNanos())) {
+                    bystander = Optional.of(reading.node());
+                }
             } else if (reading.rpc().lane() == Rpc.Lane.QUERY) {
                 tasks.add(reading.node(), reading.sentNanos());
+                taskNanos.put(reading.node(), reading.sentNanos());
             }
             if (!waiters.isEmpty()) {
                 served = take(waiter -> isVouched(waiter.beganNanos(), waiter.peers()));
             }
             for (Waiter waiter : waiters) {
-othersNeed = waiter.beganNanos() > probedNanos ? Math.max(othersNeed, waiter.peers()) : othersNeed;
-}
+                othersNeed = waiter.beganNanos() > probedNanos ? Math.max(othersNeed, waiter.peers()) : othersNeed;
+            }
         }
         if (othersNeed > 0) {
             probeAfter(scheduler.nanoTime(), othersNeed);
         }
         served.forEach(waiter -> waiter.vouched().complete(null));
+    }
+
+    private boolean hasTasks(String node, long nowNanos) {
+        return nowNanos - taskNanos.getOrDefault(node, nowNanos - BYSTANDER_AFTER_NANOS) < BYSTANDER_AFTER_NANOS;
     }
 
     private List<Waiter> take(Predicate<Waiter> which) {
@@ -173,10 +193,11 @@ othersNeed = waiter.beganNanos() > probedNanos ? Math.max(othersNeed, waiter.pee
         long beganNanos = scheduler.nanoTime();
         int needed = hasAPeerToSpare() ? 2 : 1;
         if (!repliesCome) {
-            probeAfter(beganNanos, needed);
+            probeAfter(beganNanos, oneReplyComes && bystander.isPresent() ? 1 : needed);
         }
         return patience -> {
             repliesCome = tasks.byAtLeast(needed) >= beganNanos;
+            oneReplyComes = tasks.byAtLeast(1) >= beganNanos;
             return isVouched(beganNanos, needed)
                     ? CompletableFuture.completedFuture(!byPeers.wasUnknownAt(beganNanos))
                     : await(beganNanos, patience, needed).thenApply(_ -> !byPeers.wasUnknownAt(beganNanos));
@@ -216,6 +237,7 @@ othersNeed = waiter.beganNanos() > probedNanos ? Math.max(othersNeed, waiter.pee
                 return CompletableFuture.completedFuture(null);
             }
             waiters.add(waiter);
+            bystander = Optional.empty();
             if (!widening) {
                 widening = true;
                 scheduler.schedule(WIDEN_AFTER, this::widen);
@@ -236,7 +258,10 @@ othersNeed = waiter.beganNanos() > probedNanos ? Math.max(othersNeed, waiter.pee
             }
             probedNanos = now;
             probedPeers = needed;
-            chosen = needed == 1 ? quickest.stream().toList() : quickestTwo;
+            chosen = needed == 1
+                    ? bystander.filter(_ -> oneReplyComes).or(() -> quickest).stream()
+                            .toList()
+                    : quickestTwo;
             if (chosen.size() < needed) {
                 chosen = Stream.concat(chosen.stream(), peers.nodes().stream())
                         .distinct()

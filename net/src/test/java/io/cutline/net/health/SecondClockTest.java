@@ -279,6 +279,26 @@ class SecondClockTest {
     }
 
     @Test
+    void amongFourNodesAQueryThatGetsOneReplyProbesOneOtherPeer() {
+        growToFourNodes();
+        sim.run(Duration.ofSeconds(1));
+        for (int i = 0; i < 110; i++) {
+            probes = i == 10 ? 0 : probes;
+            OtherClocks.Check check = clock.check();
+            call("b");
+            assertThat(check.outcome(PATIENCE)).isCompletedWithValue(true);
+        }
+        assertThat(probes).isEqualTo(100);
+
+        Stream.of("c", "d").forEach(far -> node(far).clock().jump(STOP));
+        OtherClocks.Check check = clock.check();
+        call("b");
+        CompletableFuture<Boolean> outcome = check.outcome(PATIENCE);
+        sim.run(MOMENT.multipliedBy(2));
+        assertThat(outcome).isCompletedWithValue(false);
+    }
+
+    @Test
     void amongFourNodesOnePeerWillDoIfNoOtherAnswers() {
         growToFourNodes();
         Stream.of("c", "d").forEach(far -> node(far).pause());

@@ -27,24 +27,24 @@ public final class Lists {
     }
 
     public static <T> boolean all(List<T> list, Predicate<? super T> test) {
-for (T element : list) {
-if (!test.test(element)) {
-return false;
-}
-}
-return true;
-}
+        for (T element : list) {
+            if (!test.test(element)) {
+                return false;
+            }
+        }
+        return true;
+    }
 
-public static <T> boolean any(List<T> list, Predicate<? super T> test) {
-for (T element : list) {
-if (test.test(element)) {
-return true;
-}
-}
-return false;
-}
+    public static <T> boolean any(List<T> list, Predicate<? super T> test) {
+        for (T element : list) {
+            if (test.test(element)) {
+                return true;
+            }
+        }
+        return false;
+    }
 
-public static <T> List<T> filter(List<T> list, Predicate<? super T> test) {
+    public static <T> List<T> filter(List<T> list, Predicate<? super T> test) {
         Effort.spend(1L + list.size());
         List<T> kept = new ArrayList<>();
         for (T element : list) {

@@ -66,10 +66,10 @@ public sealed interface KeySet {
         /** A guess at what so many rows take when they are sent. */
         public static long bytesOf(List<Type> types, long rows) {
             long bytes = 0;
-for (Type type : types) {
-bytes += type.storage() == Type.Storage.LONG ? BYTES_PER_NUMBER : BYTES_PER_TEXT;
-}
-return rows * bytes;
+            for (Type type : types) {
+                bytes += type.storage() == Type.Storage.LONG ? BYTES_PER_NUMBER : BYTES_PER_TEXT;
+            }
+            return rows * bytes;
         }
 
         /** With the rest of their table, which workers need in order to join. */

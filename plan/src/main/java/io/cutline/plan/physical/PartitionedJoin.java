@@ -1,7 +1,6 @@
 package io.cutline.plan.physical;
 
 import io.cutline.plan.algebra.Lists;
-
 import io.cutline.plan.logical.Plan;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -84,8 +83,7 @@ public record PartitionedJoin(int table, PhysicalPlan partial, List<Step> merge,
         return switch (step) {
             case Step.Probe probe -> {
                 Pipeline pipeline = physicalPlan.tables().get(probe.table()).pipeline();
-                yield pipeline.source() instanceof Pipeline.Scan
-                        && Lists.all(pipeline.steps(), StageSplit::isLocal);
+                yield pipeline.source() instanceof Pipeline.Scan && Lists.all(pipeline.steps(), StageSplit::isLocal);
             }
             case Step.Aggregate aggregate -> aggregate.calls().isEmpty();
             default -> StageSplit.isLocal(step);

@@ -157,11 +157,11 @@ public final class Replanner {
 
     private double rowsAfter(int table) {
         List<PhysicalPlan.Table> tables = corrected.plan().tables();
-double rows = 0;
-for (int later = table + 1; later < tables.size(); later++) {
-rows += tables.get(later).expectedRows();
-}
-return rows;
+        double rows = 0;
+        for (int later = table + 1; later < tables.size(); later++) {
+            rows += tables.get(later).expectedRows();
+        }
+        return rows;
     }
 
     /** Equal for tables that differ only in their estimates. */

@@ -201,13 +201,13 @@ final class PgConnection {
         message.requireEnd();
         columnsOf(statement).ifPresent(columns -> formats.requireFor(columns.size(), "result columns"));
         long valueBytes = 0;
-for (Object value : values) {
-valueBytes += BOX_BYTES + ObjectVector.widthOf(value);
-}
-portals.add(name, new Portal(statement, values, valueBytes,
-                        formats,
-                        session.subtransaction(),
-                        session.hold(statementName)));
+        for (Object value : values) {
+            valueBytes += BOX_BYTES + ObjectVector.widthOf(value);
+        }
+        portals.add(
+                name,
+                new Portal(
+                        statement, values, valueBytes, formats, session.subtransaction(), session.hold(statementName)));
         if (!name.isEmpty() && statement.prepared().isQuery()) {
             // Other statements may come before its first Execute, so it takes its cut and its settings now, as DECLARE
             // does.

@@ -1,11 +1,10 @@
 package io.cutline.server.pg;
 
-import java.util.ArrayList;
-
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.ObjectVector;
 import io.cutline.core.settings.NodeSetting;
 import io.cutline.sql.Session;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -95,10 +94,10 @@ final class Portals {
     void closeIf(Predicate<Portal> over) {
         if (!byName.isEmpty()) {
             for (String name : new ArrayList<>(byName.keySet())) {
-if (over.test(byName.get(name))) {
-close(name);
-}
-}
+                if (over.test(byName.get(name))) {
+                    close(name);
+                }
+            }
         }
     }
 

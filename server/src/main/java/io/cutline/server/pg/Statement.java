@@ -1,9 +1,8 @@
 package io.cutline.server.pg;
 
-import io.cutline.plan.algebra.Lists;
-
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Type;
+import io.cutline.plan.algebra.Lists;
 import io.cutline.sql.Prepared;
 import io.cutline.sql.Session;
 import io.cutline.sql.parse.Declared;

@@ -129,12 +129,12 @@ public final class ShardNumberings implements AutoCloseable {
     /** Oldest first. */
     List<LocalEpoch> of(Column key) {
         List<LocalEpoch> copies = new ArrayList<>(2);
-for (LocalEpoch copy : all()) {
-if (copy.epoch().key().equals(key)) {
-copies.add(copy);
-}
-}
-return copies;
+        for (LocalEpoch copy : all()) {
+            if (copy.epoch().key().equals(key)) {
+                copies.add(copy);
+            }
+        }
+        return copies;
     }
 
     /** 0 if there is none. */

@@ -46,7 +46,7 @@ record SlotRows(NumberedReader reader, int[] slots, PartScan scan, MemoryAccount
     Batch read(List<Column> columns, int spelledFrom) {
         Column key = reader.numbering().epoch().key();
         List<Column> others = new ArrayList<>(columns);
-others.removeIf(key::equals);
+        others.removeIf(key::equals);
         AtomicLong held = new AtomicLong();
         try (Reservation forRows = new Reservation(memory);
                 Reservation forKeys = new Reservation(memory)) {
@@ -67,13 +67,13 @@ others.removeIf(key::equals);
     private List<Vector> readValues(List<Column> columns, LongConsumer working) {
         OutputColumns outputs = reader.numbering().outputs();
         List<Optional<OutputColumns.Layout>> layouts = new ArrayList<>(columns.size());
-List<Column> lacking = new ArrayList<>();
-for (Column column : columns) {
-layouts.add(outputs.get(column));
-if (layouts.getLast().isEmpty()) {
-lacking.add(column);
-}
-}
+        List<Column> lacking = new ArrayList<>();
+        for (Column column : columns) {
+            layouts.add(outputs.get(column));
+            if (layouts.getLast().isEmpty()) {
+                lacking.add(column);
+            }
+        }
         lacking.forEach(column -> outputs.noteReads(column, slots.length));
         Iterator<Vector> stored = lacking.isEmpty()
                 ? Collections.emptyIterator()

@@ -62,10 +62,10 @@ public final class BatchBuilder {
             IntFunction<GivenCodes> given,
             MemoryAccount memory) {
         int texts = 0;
-for (SharedField field : fields) {
-columns.add(new Gatherer(field, lists.apply(field), given.apply(columns.size())));
-texts += field.column().type().storage() == Type.Storage.OBJECT ? 1 : 0;
-}
+        for (SharedField field : fields) {
+            columns.add(new Gatherer(field, lists.apply(field), given.apply(columns.size())));
+            texts += field.column().type().storage() == Type.Storage.OBJECT ? 1 : 0;
+        }
         reservation = new Reservation(memory);
         targetRows = Batch.targetRows(fields.size());
         textColumns = texts;

@@ -29,9 +29,9 @@ public final class ColumnScanner implements Scanner {
         this.fields = position -> sharedFields.apply(spec.columns().get(position));
         this.filter = Filter.of(spec, fields);
         this.output = new ArrayList<>(spec.output().size());
-for (int position : spec.output()) {
-output.add(fields.apply(position));
-}
+        for (int position : spec.output()) {
+            output.add(fields.apply(position));
+        }
     }
 
     public ScanSpec spec() {

@@ -91,14 +91,14 @@ public record Filter(List<Condition> conditions, List<Condition> prefilters, Lis
     /** Whether there is one list, and beside it only conditions that usually pass most rows. */
     boolean selectsByOneList() {
         int selective = 0;
-boolean isList = false;
-for (Condition condition : conditions) {
-if (rank(condition) < Long.MAX_VALUE) {
-selective++;
-isList = condition.isList();
-}
-}
-return selective == 1 && isList;
+        boolean isList = false;
+        for (Condition condition : conditions) {
+            if (rank(condition) < Long.MAX_VALUE) {
+                selective++;
+                isList = condition.isList();
+            }
+        }
+        return selective == 1 && isList;
     }
 
     private static long rank(Condition condition) {

@@ -17,7 +17,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
@@ -115,10 +114,10 @@ public final class WantedCodes {
         long[] found = in(ids.dictionary()).codes().clone();
         ids.findEach(found, found.length);
         int[] each = new int[found.length];
-for (int i = 0; i < each.length; i++) {
-each[i] = (int) found[i];
-}
-return values instanceof DoubleVector ? Arrays.stream(each).distinct().toArray() : each;
+        for (int i = 0; i < each.length; i++) {
+            each[i] = (int) found[i];
+        }
+        return values instanceof DoubleVector ? Arrays.stream(each).distinct().toArray() : each;
     }
 
     public boolean needsOneRowEach() {
@@ -168,10 +167,10 @@ return values instanceof DoubleVector ? Arrays.stream(each).distinct().toArray()
     private Map<String, Integer> placesOf(IntPredicate wanted) {
         Map<String, Integer> places = new HashMap<>();
         for (int place = 0; place < size(); place++) {
-if (wanted.test(place)) {
-places.put((String) values.get(place), place);
-}
-}
+            if (wanted.test(place)) {
+                places.put((String) values.get(place), place);
+            }
+        }
         return places;
     }
 
