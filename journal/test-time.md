@@ -53,3 +53,8 @@ It failed seven tests. Five had plain causes: a stuck cut in one simulated upgra
 `earlier_build_opens_a_later_folder.py c8af770` had been ported wrongly from `OlderBuildTest`: it looked for the refusal in the old host's log, where that test had read this build's own output.
 
 **`EndlessExpressionTest` on one core.** A dump showed one carrier, busy with tasks that had yielded, and six threads that had never begun. A real node reserves spare carriers, and test JVMs did not. With 16 it passes on one core in 4 s.
+
+## A count that rested on idle cores
+
+`PagingTest` failed once on crowded cores, with 7 scans of the projection where it wanted 8. With one thread it always fails, with 6. Once a part of a Bloom filter overflows a page, the later parts are read in one scan in order, as intended.
+So only the wasted scans of helping threads had made up the count. It is now asserted where it is a promise: for lists, and for filters that fit. And every page that begins at a key batch must try the projection, which was not checked before.

@@ -36,6 +36,7 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.io.TempDir;
@@ -81,11 +82,14 @@ class PagingTest {
                 }
                 var fragment = new OpenFragment(
                         Packed.of(Codec.of(Fragment.class), byFilter ? filtered() : fragment()), memory, store);
-                List<Long> found = readAll(fragment, shards, cursors);
+                List<Long> found = readAll(fragment, shards, cursors, store::projectedScans);
 
                 assertThat(found.stream().sorted().toList())
                         .isEqualTo(LongStream.range(0, rows).boxed().toList());
-                assertThat(store.projectedScans()).isGreaterThanOrEqualTo(KEYS / TERM_CAP);
+                // Once a part of a filter overflows, all its later parts are read in one scan in order.
+                if (!byFilter || round % 3 == 0) {
+                    assertThat(store.projectedScans()).isGreaterThanOrEqualTo(KEYS / TERM_CAP);
+                }
             }
         }
     }
@@ -105,12 +109,19 @@ class PagingTest {
         return writes.size();
     }
 
-    private List<Long> readAll(OpenFragment fragment, List<Shard> shards, List<ShardCursor> start) {
+    private List<Long> readAll(
+            OpenFragment fragment, List<Shard> shards, List<ShardCursor> start, LongSupplier projectedScans) {
         List<Long> found = new ArrayList<>();
         List<ShardCursor> cursors = new ArrayList<>(start);
         for (boolean ordered = false; !cursors.isEmpty(); ) {
             List<ShardCursor> asked = List.copyOf(cursors.subList(0, random.nextBoolean() ? cursors.size() : 1));
+            long projectedBefore = projectedScans.getAsLong();
             ScanReply.Page page = page(fragment, shards, asked, ordered);
+            if (asked.stream().allMatch(cursor -> cursor.afterSeqNo() < 0)) {
+                assertThat(projectedScans.getAsLong())
+                        .as("a page that begins at a key batch tries the projection")
+                        .isGreaterThan(projectedBefore);
+            }
             assertThat(page.remaining()).as("each page makes progress").isNotEqualTo(asked);
             ordered |= page.overflowed();
             assertThat(ordered || page.remaining().stream().allMatch(cursor -> cursor.afterSeqNo() < 0))
