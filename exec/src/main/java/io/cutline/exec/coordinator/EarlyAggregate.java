@@ -1,5 +1,7 @@
 package io.cutline.exec.coordinator;
 
+import io.cutline.plan.logical.Plan;
+import io.cutline.plan.algebra.Lists;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.AggregateCall;
 import io.cutline.core.expr.Expr;
@@ -31,7 +33,10 @@ public final class EarlyAggregate {
     /** Where workers can join, that is cheaper unless a row meets this many of the table's. */
     private static final double MANY_MATCHES = 8;
 
-    private final Step.Probe probe;
+    /** Of those that replace a join and its aggregate: the join, a projection and the merge. */
+private static final int STEPS_FROM_THE_JOIN = 3;
+
+private final Step.Probe probe;
     private final Step.Aggregate aggregate;
     private final int tableWidth;
 
@@ -58,9 +63,7 @@ public final class EarlyAggregate {
             List<Step> steps, PhysicalPlan physicalPlan, Context context, Predicate<BuildSide> sendable) {
         return rewrite(
                 steps,
-                context,
-                early -> early.buckets.isPresent()
-                        || early.groupsByKeyOf(physicalPlan.tables().get(early.probe.table()))
+                context, early -> early.buckets.isPresent() || early.repeatsEachRow(context) || early.groupsByKeyOf(physicalPlan.tables().get(early.probe.table()))
                         || early.pays(context.tables().apply(early.probe.table()), sendable));
     }
 
@@ -74,8 +77,7 @@ public final class EarlyAggregate {
         return rewrite(
                 steps,
                 context,
-                early -> early.buckets.isPresent()
-                        || groupedFirst.test(early.probe.table())
+                early -> early.buckets.isPresent() || early.repeatsEachRow(context) || groupedFirst.test(early.probe.table())
                         || early.pays(context.tables().apply(early.probe.table()), sendable));
     }
 
@@ -98,14 +100,30 @@ public final class EarlyAggregate {
                         aggregate,
                         BoundBuckets.of(probe, context));
                 if (early.isPossible() && pays.test(early)) {
-                    return Stream.of(steps.subList(0, at), early.steps(), steps.subList(last + 1, steps.size()))
-                            .flatMap(List::stream)
-                            .toList();
+                    List<Step> own = early.steps();
+int end = own.size() - STEPS_FROM_THE_JOIN;
+List<Step> before = Lists.concat(steps.subList(0, at), own.subList(0, end));
+// Grouping sets are joined last, so the join before them now has an aggregate after it.
+return Stream.of(early.isProduct() ? rewrite(fused(before), context, pays) : before, own.subList(end, own.size()), steps.subList(last + 1, steps.size())).flatMap(List::stream).toList();
                 }
             }
         }
         return steps;
     }
+
+    /** Makes one projection of the two before the last step, if the second computes nothing. */
+private static List<Step> fused(List<Step> steps) {
+ int first = steps.size() - 3;
+ if (first < 0 || !(steps.get(first) instanceof Step.Project(List<Expr> moved) && steps.get(first + 1) instanceof Step.Project(List<Expr> columns)) || columns.stream().anyMatch(Expr.Call.class::isInstance)) { return steps; }
+ return Lists.concat(steps.subList(0, first), List.of(new Step.Project(Lists.map(columns, column -> Exprs.substitute(column, moved))), steps.getLast()));
+}
+
+/** Whether each row meets every one of the table's, as it does each of a query's grouping sets. */
+private boolean isProduct() { return probe.keys().isEmpty() && probe.residual().equals(Expr.TRUE) && probe.kind() == Plan.Join.Kind.INNER; }
+
+private boolean repeatsEachRow(Context context) {
+ return isProduct() && context.tables().apply(probe.table()) instanceof JoinTable table && table.rows().rows() > 1;
+}
 
     /** There are then as many groups before the join as after it, and workers can name each by its place among the keys. */
     private boolean groupsByKeyOf(PhysicalPlan.Table table) {
@@ -142,11 +160,17 @@ public final class EarlyAggregate {
         return probe.pairs()
                 && !aggregate.phase().takesStates()
                 && (buckets.isPresent()
-                        || (!probe.keys().isEmpty() && probe.residual().equals(Expr.TRUE)))
-                && groups().allMatch(group ->
-                        group instanceof Ref || columnsOf(group).noneMatch(this::isInput))
+                        || (!probe.keys().isEmpty() && probe.residual().equals(Expr.TRUE))
+// With no column to group by, it would make up a group of no rows.
+|| (isProduct() && !groupedColumns().isEmpty()))
+&& groups().allMatch(group -> group instanceof Ref || columnsOf(group).noneMatch(this::isInput) || (isProduct() && choosesAColumn(group)))
                 && aggregate.calls().stream().allMatch(this::canGoFirst);
     }
+
+    /** Whether it gives one of the input's columns or none, by the table's row alone, as a key of grouping sets does. */
+private boolean choosesAColumn(Expr group) {
+ return group instanceof Expr.Call call && call.op() == Op.CASE && call.args().stream().allMatch(arg -> arg instanceof Ref || columnsOf(arg).noneMatch(this::isInput));
+}
 
     private boolean canGoFirst(AggregateCall call) {
         // An array would lack the NULLs that an outer join makes up, and is no smaller than its rows.
@@ -180,7 +204,7 @@ public final class EarlyAggregate {
         List<AggregateCall> calls = new ArrayList<>();
         aggregate
                 .calls()
-                .forEach(call -> calls.add(call.moved(column -> {
+                .forEach(call -> calls.add(withoutIdleFilter(call).moved(column -> {
                     inputs.add(Exprs.remap(values.get(column), read -> read - inputStart()));
                     return inputs.size() - 1;
                 })));
@@ -222,6 +246,11 @@ public final class EarlyAggregate {
                 aggregate.fromStates()));
         return steps;
     }
+
+    /** A call that has no filter is added up faster. */
+private AggregateCall withoutIdleFilter(AggregateCall call) {
+ return call.filter() >= 0 && values.get(call.filter()).equals(Expr.TRUE) && isProduct() ? new AggregateCall(call.kind(), call.type(), call.args(), false, -1, call.merges(), call.order()) : call;
+}
 
     /** Adds a call's state to the types of the join's new input, and to the values that are taken from its output. */
     private void addStates(AggregateCall call, List<Type> inputTypes, List<Type> types, List<Expr> states) {

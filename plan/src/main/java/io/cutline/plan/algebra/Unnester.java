@@ -321,8 +321,10 @@ public final class Unnester {
         // With one column a NULL is enough. With more, another column may still tell the rows apart.
         Opened unknown =
                 any.comparisons().size() == 1 ? rows : rows.and(List.of(Terms.isNull(Exprs.and(any.comparisons()))));
-        return Exprs.or(
-                List.of(exists(unknown.and(List.of(innerNull))), exists(unknown.and(List.of(any.outerNull())))));
+        Expr metNull = exists(unknown.and(List.of(innerNull)));
+// If the rows are the same for every outer row, both answers are constants, and the condition can sink into a scan.
+Expr isNullAndMeets = unknown.conditions().isEmpty() && !Terms.isFragile(any.outerNull()) ? Exprs.and(List.of(any.outerNull(), exists(unknown))) : exists(unknown.and(List.of(any.outerNull())));
+return Exprs.or(List.of(metNull, isNullAndMeets));
     }
 
     private Expr exists(Opened rows) {

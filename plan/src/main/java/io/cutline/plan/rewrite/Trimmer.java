@@ -175,7 +175,11 @@ final class Trimmer {
 
     private Trimmed join(Plan.Join join, List<Integer> wanted) {
         int leftWidth = join.left().types().size();
-        List<Integer> read = plus(wanted, List.of(join.residual()));
+if (join.kind() == Plan.Join.Kind.LEFT && wanted.stream().allMatch(column -> column < leftWidth) && isUniqueOn(join.right(), Lists.map(join.keys(), Plan.Join.Key::right))) {
+ // Each left row comes out once, whatever it meets.
+ return trim(join.left(), wanted);
+}
+List<Integer> read = plus(wanted, List.of(join.residual()));
         Trimmed left = trim(
                 join.left(),
                 Lists.concat(Lists.map(join.keys(), Plan.Join.Key::left), Lists.filter(read, c -> c < leftWidth)));
@@ -194,6 +198,17 @@ final class Trimmer {
                         join.kind(), left.plan(), right.plan(), keys, Exprs.remap(join.residual(), positions::get)),
                 positions);
     }
+
+    /** Whether no two of a plan's rows agree in all these columns. False if in doubt. */
+private static boolean isUniqueOn(Plan plan, List<Integer> columns) {
+ return switch (plan) {
+  case Plan.Scan scan -> columns.stream().anyMatch(column -> scan.columns().get(scan.output().get(column)).equals(Column.ID));
+  case Plan.Filter filter -> isUniqueOn(filter.input(), columns);
+  case Plan.Project project -> isUniqueOn(project.input(), columns.stream().map(column -> Exprs.withoutWidening(project.columns().get(column))).filter(Ref.class::isInstance).map(value -> ((Ref) value).index()).toList());
+  case Plan.Aggregate aggregate -> columns.containsAll(first(aggregate.groupBy().size()));
+  default -> false;
+ };
+}
 
     private Trimmed aggregate(Plan.Aggregate aggregate, List<Integer> wanted) {
         int groups = aggregate.groupBy().size();
