@@ -33,7 +33,8 @@ class SqlCasesTest {
             "windows",
             "analytics",
             "grouping-sets",
-            "input-order");
+            "input-order",
+            "rewrites");
 
     static List<Layout> layouts() {
         return Layout.ALL.subList(0, 3);

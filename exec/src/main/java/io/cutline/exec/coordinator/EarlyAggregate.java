@@ -1,5 +1,6 @@
 package io.cutline.exec.coordinator;
 
+import io.cutline.core.data.Vector;
 import io.cutline.plan.logical.Plan;
 import io.cutline.plan.algebra.Lists;
 import io.cutline.core.data.Type;
@@ -35,6 +36,8 @@ public final class EarlyAggregate {
 
     /** Of those that replace a join and its aggregate: the join, a projection and the merge. */
 private static final int STEPS_FROM_THE_JOIN = 3;
+
+private static final int SAMPLED_ROWS = 1024; private static final double NEARLY_ALL = 0.98;
 
 private final Step.Probe probe;
     private final Step.Aggregate aggregate;
@@ -77,7 +80,7 @@ private final Step.Probe probe;
         return rewrite(
                 steps,
                 context,
-                early -> early.buckets.isPresent() || early.repeatsEachRow(context) || groupedFirst.test(early.probe.table())
+                early -> early.buckets.isPresent() || early.repeatsEachRow(context) || groupedFirst.test(early.probe.table()) || early.groupsByLabelOf(context.tables().apply(early.probe.table()))
                         || early.pays(context.tables().apply(early.probe.table()), sendable));
     }
 
@@ -133,6 +136,19 @@ private boolean repeatsEachRow(Context context) {
                 && groups().anyMatch(
                                 new Ref(tableStart + table.keys().getFirst().column(), Type.TEXT)::equals);
     }
+
+    /** Nearly each of the table's rows is then a group too, as by a name. So workers lose nothing by its keys, and need not be sent it. */
+private boolean groupsByLabelOf(BuildSide table) {
+ int tableStart = probe.tableIsLeft() ? 0 : probe.types().size();
+ return table instanceof JoinTable held && groups().anyMatch(group -> group instanceof Ref ref && !isInput(ref.index()) && isMostlyDistinct(held.rows().column(ref.index() - tableStart)));
+}
+
+/** By a sample that is spread over the column, whose equal values may lie together. */
+private static boolean isMostlyDistinct(Vector column) {
+ int step = Math.max(1, column.size() / SAMPLED_ROWS);
+ long distinct = IntStream.range(0, column.size() / step).mapToObj(row -> column.get(row * step)).distinct().count();
+ return column.type() == Type.TEXT && distinct >= NEARLY_ALL * column.size() / step;
+}
 
     private boolean groupsOnlyByKey() {
         return buckets.isEmpty() && groupedColumns().size() == 1;

@@ -1,5 +1,7 @@
 package io.cutline.exec.coordinator;
 
+import java.util.stream.Collectors;
+import io.cutline.plan.physical.Estimate;
 import io.cutline.core.data.Batch;
 import io.cutline.core.data.DoubleVector;
 import io.cutline.core.data.LongVector;
@@ -42,6 +44,9 @@ import java.util.stream.IntStream;
  * group. They send their largest partial sums and a bound on the rest, which bounds each key's total from above. The keys with the
  * highest bounds are then joined exactly. If enough of their groups lie strictly above every other key's bound, no other can matter.
  *
+ * <p>By numbers, a group may also be all the keys whose rows of the table have some <i>labels</i> in common, such as a name. Its bound is
+ * then the sum of theirs, as {@link MemberGroups} finds it.
+ *
  * <p>This is Cao and Wang's threshold method. A negative partial sum counts as 0, and a NULL that sorts first as infinite.
  */
 final class TopGroups {
@@ -54,6 +59,9 @@ final class TopGroups {
 
     /** A key that several of the table's rows have counts several times. While those are this rare, they are all candidates. */
     private static final int KEYS_PER_REPEATED = 32;
+
+    /** A label is worth trying if at most so many of the table's rows have each of its values, on average. */
+private static final int KEYS_PER_LABEL = 8;
 
     /** Far more than the rounding of the bounds can add up to. */
     private static final double MARGIN = 1 + 1e-6;
@@ -71,12 +79,14 @@ final class TopGroups {
 
     private final AggregateCall call;
 
+/** The table's columns that are grouped by. Empty if the key is among the groups. */
+private final List<Integer> labels;
+
     /** @param others the highest bound of any key that is not among them, if the table has it once */
     private record Candidates(Batch keys, double others) {}
 
     private TopGroups(
-            PhysicalPlan plan, Pipeline pipeline, int probeAt, int sortAt, List<Expr> inputs, AggregateCall call) {
-        this.plan = plan;
+            PhysicalPlan plan, Pipeline pipeline, int probeAt, int sortAt, List<Expr> inputs, AggregateCall call, List<Integer> labels) { this.labels = labels; this.plan = plan;
         this.pipeline = pipeline;
         this.probeAt = probeAt;
         this.sortAt = sortAt;
@@ -132,12 +142,13 @@ final class TopGroups {
                 column >= inputStart && column < inputStart + probe.types().size();
         List<Expr> groups = aggregate.groupBy().stream().map(values::apply).toList();
         List<Expr> read = call.columns().stream().map(values::apply).toList();
-        boolean possible = isWholeSum(call, aggregate.types())
+        int tableStart = probe.tableIsLeft() ? 0 : probe.types().size();
+boolean hasKey = groups.stream().anyMatch(group -> group instanceof Ref ref && (ref.index() == inputKey || ref.index() == tableKey));
+List<Integer> labels = groups.stream().filter(group -> !hasKey && group instanceof Ref ref && !isInput.test(ref.index())).map(group -> ((Ref) group).index() - tableStart).toList();
+boolean possible = isWholeSum(call, aggregate.types())
                 && !table.keys().getFirst().nullsMatch()
-                && groups.stream()
-                        .anyMatch(group ->
-                                group instanceof Ref ref && (ref.index() == inputKey || ref.index() == tableKey))
-                // A part of a key's rows could sum to more than all of them do.
+                && (hasKey || !labels.isEmpty())
+// A part of a key's rows could sum to more than all of them do.
                 && groups.stream()
                         .flatMapToInt(group -> Exprs.columns(group).stream())
                         .allMatch(column -> column == inputKey || !isInput.test(column))
@@ -153,7 +164,7 @@ final class TopGroups {
             inputs.add(Exprs.remap(values.apply(column), at -> at - inputStart));
             return inputs.size() - 1;
         });
-        return Optional.of(new TopGroups(plan, pipeline, probeAt, sortAt, inputs, moved));
+        return Optional.of(new TopGroups(plan, pipeline, probeAt, sortAt, inputs, moved, labels));
     }
 
     private static int afterProjection(List<Step> steps, int at) {
@@ -175,9 +186,12 @@ final class TopGroups {
                                 && types.get(call.args().getFirst()).isInteger()));
     }
 
-    /** Fills the join's table. Empty if that has spilled, or has no keys. */
+    /** Whether each group belongs to one key, as it must for a join by keys. */
+boolean groupsByKey() { return labels.isEmpty(); }
+
+/** Fills the join's table. Empty if that has spilled, or has no keys. */
     Optional<JoinStrategy> byKeys(Scans scans, Context outer) {
-        return outer.tables().apply(probe.table()) instanceof JoinTable table && table.mayMatch()
+        return groupsByKey() && outer.tables().apply(probe.table()) instanceof JoinTable table && table.mayMatch()
                 ? Optional.of(attempt -> answer(table, scans, attempt.context(), attempt.out()))
                 : Optional.empty();
     }
@@ -213,13 +227,11 @@ final class TopGroups {
                     driver.steps().stream().anyMatch(step -> step instanceof Step.Probe other && other.pairs());
             // Each key is bounded in one piece, so all places count as one range.
             return LateKey.carry(bounding(scans, Integer.MAX_VALUE), key, true, _ -> 0)
-                    .filter(_ -> !repeatsMembers)
-                    .map(bounding -> attempt -> answer(
-                            new NumberedJoinRun(join, sorted, plan, attempt.numbered(), observer),
-                            bounding.steps(),
-                            scans,
-                            attempt.context(),
-                            attempt.out()));
+                    .filter(_ -> !repeatsMembers && (groupsByKey() || (driver.table() == probe.table() && hasManyValues(driver, scans))))
+.map(bounding -> attempt -> {
+ var run = new NumberedJoinRun(join, sorted, plan, attempt.numbered(), observer);
+ return groupsByKey() ? answer(run, bounding.steps(), scans, attempt.context(), attempt.out()) : answerByLabels(run, bounding.steps(), scans, attempt.context(), attempt.out());
+});
         });
     }
 
@@ -244,6 +256,35 @@ final class TopGroups {
         }
         return finishIfProved(best.drain(sort.types()), bound, found.size(), all.size(), scans, context, out);
     }
+
+    /** Labels of few values make groups of many keys, whose bounds prove nothing. */
+private static boolean hasManyValues(NumberedSide side, Scans scans) {
+ Pipeline.Scan origin = side.origin();
+ double documents = origin.estimate().map(Estimate::documents).orElse(0.0);
+ return scans.isForced() || origin.spec().output().stream().map(origin.spec().columns()::get).anyMatch(column -> column.fullText() || column.isId()
+   || (!column.type().isArray() && scans.statistics(origin.index(), column, documents).distinct() * KEYS_PER_LABEL >= documents));
+}
+
+private Outcome answerByLabels(NumberedJoinRun sorted, List<Step> bounding, Scans scans, Context context, Sink out) {
+ Members all = sorted.select(sorted.driver(), context);
+ if (all.classes().isPresent()) {
+  return new Outcome.Declined(JoinMethod.Premise.GROUP_BOUNDS, "Top groups: not tried, since the groups were few");
+ }
+ MemberGroups groups = new MemberGroups(sorted.driver(), all, labels, context);
+ RowCollector bounds = new RowCollector(context.memory());
+ sorted.scan(List.of(sorted.driver().placesOnly()), List.of(all), bounding, context, bounds);
+ Batch rows = bounds.drain(boundsOf(Type.INTEGER));
+ Map<Integer, Double> excess = IntStream.range(0, rows.rows()).filter(row -> !rows.column(0).isNull(row)).boxed()
+   .collect(Collectors.toMap(row -> Math.toIntExact((Long) rows.column(0).get(row)), row -> (Double) rows.column(2).get(row)));
+ var candidates = groups.highest(GROUPS_PER_KEPT * keptByWorkers(scans), thresholdOf(rows), excess);
+ int[] places = candidates.places();
+ double bound = candidates.others() * MARGIN;
+ RowCollector best = new RowCollector(context.memory());
+ if (Double.isFinite(bound) && places.length > 0) {
+  sorted.run(List.of(sorted.fetch(all.numbersAt(places), context)), context, best);
+ }
+ return finishIfProved(best.drain(sort.types()), bound, places.length, all.size(), scans, context, out);
+}
 
     private static int[] inOrder(Vector places) {
         return Arrays.stream(((LongVector) places).values())
@@ -309,12 +350,8 @@ final class TopGroups {
 
     private Candidates candidates(Batch rows, Scans scans) {
         double[] sums = ((DoubleVector) rows.column(2)).values();
-        double thresholds = IntStream.range(0, rows.rows())
-                .filter(rows.column(0)::isNull)
-                .mapToDouble(row -> sums[row])
-                .max()
-                .orElse(0);
-        int[] reported = IntStream.range(0, rows.rows())
+        double thresholds = thresholdOf(rows);
+    int[] reported = IntStream.range(0, rows.rows())
                 .filter(row -> !rows.column(0).isNull(row))
                 .boxed()
                 .sorted(Comparator.comparingDouble(row -> -sums[row]))
@@ -325,6 +362,12 @@ final class TopGroups {
                 new Batch(count, List.of(rows.column(0).gather(reported, count))),
                 thresholds + (count < reported.length ? sums[reported[count]] : 0));
     }
+
+    /** The bound of a key that no worker has named. */
+private static double thresholdOf(Batch bounds) {
+ double[] sums = ((DoubleVector) bounds.column(2)).values();
+ return IntStream.range(0, bounds.rows()).filter(bounds.column(0)::isNull).mapToDouble(row -> sums[row]).max().orElse(0);
+}
 
     /** As a scan of its own, since reports know scans by identity. */
     private void run(Scans scans, List<Step> steps, Context context, Sink out) {

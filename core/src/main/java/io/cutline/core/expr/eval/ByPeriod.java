@@ -1,5 +1,7 @@
 package io.cutline.core.expr.eval;
 
+import io.cutline.core.expr.Exprs;
+import java.util.function.Function;
 import io.cutline.core.data.LongVector;
 import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
@@ -44,6 +46,19 @@ record ByPeriod(Node time, Zone zone, long periodMicros, Node function) implemen
         overColumn.set(timeAt, rows -> rows.column(0));
         return new ByPeriod(args.get(timeAt), zone.get(), periodMicros, OfTime.orRowByRow(call, overColumn));
     }
+
+    /**
+ * A call on such a function and on constants, as in {@code extract(month FROM t) = 3}, has one value throughout each period too.
+ *
+ * @param compile gives the call's node for some arguments
+ */
+static Optional<Node> around(Expr.Call call, List<Node> args, Function<List<Node>, Node> compile) {
+ List<Node> varying = args.stream().filter(arg -> !(arg instanceof Constant)).limit(2).toList();
+ // A NULL time gives NULL.
+ if (varying.size() != 1 || !(varying.getFirst() instanceof ByPeriod inner) || !Exprs.isStrict(call.op())) { return Optional.empty(); }
+ List<Node> overColumn = args.stream().map(arg -> arg instanceof Constant ? arg : inner.function).toList();
+ return Optional.of(new ByPeriod(inner.time, inner.zone, inner.periodMicros, compile.apply(overColumn)));
+}
 
     /** 0 if it has none. */
     private static long periodOf(Expr.Call call) {

@@ -1,5 +1,6 @@
 package io.cutline.core.expr.value;
 
+import io.cutline.core.data.Utf8Text;
 import io.cutline.core.cpu.Effort;
 import io.cutline.core.data.CodedText;
 import io.cutline.core.data.DoubleVector;
@@ -93,14 +94,18 @@ public final class SeededHash {
         return Values.mix(earlier) + next;
     }
 
-    /** As {@link #then} with {@link #of(Vector, int)}, for each row. Coded text is not spelled out. */
+    /** As {@link #then} with {@link #of(Vector, int)}, for each row. Text that is coded or UTF-8 is not spelled out. */
     public static void thenEach(long[] earlier, Vector next) {
         if (ObjectVector.codesOf(next) instanceof CodedText(TextDictionary dictionary, int[] codes)) {
             for (int row = 0; row < earlier.length; row++) {
                 int code = codes[row];
                 earlier[row] = then(earlier[row], code == TextDictionary.NONE ? NULL : dictionary.seededHash(code));
             }
-        } else if (next instanceof LongVector(var _, long[] values, boolean[] nulls) && nulls == null) {
+        } else if (ObjectVector.utf8Of(next) instanceof Utf8Text text) {
+ for (int row = 0; row < earlier.length; row++) {
+  earlier[row] = then(earlier[row], text.isNull(row) ? NULL : of(text.bytes(), text.start(row), text.start(row + 1)));
+ }
+} else if (next instanceof LongVector(var _, long[] values, boolean[] nulls) && nulls == null) {
             for (int row = 0; row < earlier.length; row++) {
                 earlier[row] = then(earlier[row], of(values[row]));
             }
