@@ -49,6 +49,9 @@ final class Costs {
     static final double NUMBERED_KEYS = 128;
     /** A further table of fewer rows is sent whole, and needs no column of its own in a join index. */
     static final double LOOKED_UP_KEYS = 4096;
+    /** Fewer rows are sooner joined than two more scans are begun. */
+static final double SUBTRACTED_ROWS = 50_000;
+
     /** The most rows that a numbered index may have for a key, on average. */
     static final double MEMBERS_PER_KEY = 4;
     /** And the most that a query may select for any one. */

@@ -115,6 +115,9 @@ final class Estimates {
         return narrow;
     }
 
+    /** Gives a scan the count of another that has the same rows. */
+void countAlike(Plan.Scan counted, Plan.Scan same) { scans.put(same, uncorrected(counted)); }
+
     /** Takes the shared plans of a {@link Plan.With}, in order. */
     void addShared(Plan plan) {
         shared.add(plan);

@@ -1,5 +1,6 @@
 package io.cutline.plan.physical;
 
+import io.cutline.plan.algebra.Terms;
 import io.cutline.core.cpu.Effort;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Exprs;
@@ -33,7 +34,7 @@ public final class OpenParameters {
         Effort.step();
         return switch (plan) {
             case Plan.Scan scan -> scans.add(scan) && !readsClock(scan.filter());
-            case Plan.Filter filter -> gather(filter.input(), scans);
+            case Plan.Filter filter -> !mayDropAll(filter.condition()) && gather(filter.input(), scans);
             case Plan.Project project -> gather(project.input(), scans);
             case Plan.Join join -> gather(join.left(), scans) && gather(join.right(), scans);
             case Plan.Aggregate aggregate -> gather(aggregate.input(), scans);
@@ -52,6 +53,9 @@ public final class OpenParameters {
             default -> false;
         };
     }
+
+    /** Whether the parameters alone may make it false, as in {@code WHERE 0 = 1}. Its input then need not run. */
+private static boolean mayDropAll(Expr condition) { return Exprs.conjuncts(condition).stream().anyMatch(conjunct -> areIn(conjunct) && Terms.isConstant(conjunct)); }
 
     /** A task of a divided join fills in its scans itself, and has the parameters but another clock. */
     private static boolean readsClock(Expr filter) {

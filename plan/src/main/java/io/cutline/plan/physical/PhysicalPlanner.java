@@ -1,5 +1,9 @@
 package io.cutline.plan.physical;
 
+import io.cutline.core.expr.Exprs;
+import io.cutline.plan.rewrite.OuterJoinTotals;
+import io.cutline.plan.rewrite.PivotTotals;
+import io.cutline.core.expr.Op;
 import io.cutline.core.data.Batch;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Type;
@@ -65,6 +69,9 @@ public final class PhysicalPlanner {
     private final boolean countsOnNumbers;
     private final List<Integer> needingNumbers = new ArrayList<>();
 
+/** Whether it is planning the terms of {@link OuterJoinTotals}, whose large tables pay only as numbers. */
+private boolean inTerms;
+
     PhysicalPlanner(
             Binding binding, Counts counts, Estimates estimates, boolean alwaysFilter, boolean countsOnNumbers) {
         this.counts = counts;
@@ -95,10 +102,9 @@ public final class PhysicalPlanner {
 
     Pipeline pipeline(Plan plan, List<DynamicFilter> dynamicFilters) {
         return switch (plan) {
-            case Plan.Scan scan -> scan(scan, dynamicFilters);
+            case Plan.Scan scan -> unlessEmpty(scan(scan, dynamicFilters), scan);
             case Plan.Values values -> new Pipeline(new Pipeline.Values(binding.bind(values)));
-            case Plan.Filter filter ->
-                pipeline(filter.input(), dynamicFilters).then(new Step.Filter(binding.bind(filter.condition())));
+            case Plan.Filter filter -> filter(filter, dynamicFilters);
             case Plan.Project project ->
                 pipeline(project.input(), DynamicFilter.through(project, dynamicFilters))
                         .then(new Step.Project(
@@ -129,7 +135,29 @@ public final class PhysicalPlanner {
         };
     }
 
-    private Pipeline scan(Plan.Scan scan, List<DynamicFilter> dynamicFilters) {
+    private Pipeline filter(Plan.Filter filter, List<DynamicFilter> dynamicFilters) {
+ Expr condition = binding.bind(filter.condition());
+ if (isNeverTrue(condition)) { return noRows(filter); }
+ Pipeline input = pipeline(filter.input(), dynamicFilters);
+ return condition.equals(Expr.TRUE) ? input : input.then(new Step.Filter(condition));
+}
+
+/** As a tool's {@code WHERE 0 = 1} is, or the search for a NULL that a NOT IN makes among keys that are not. */
+private static boolean isNeverTrue(Expr condition) {
+ List<Expr> conjuncts = Exprs.conjuncts(condition);
+ return conjuncts.stream().anyMatch(conjunct -> switch (conjunct) {
+  case Expr.Literal constant -> !constant.equals(Expr.TRUE);
+  case Expr.Call test -> test.op() == Op.IS_NULL && test.arg(0) instanceof Expr.Ref && conjuncts.contains(new Expr.Call(Op.IS_NOT_NULL, Type.BOOLEAN, test.args()));
+  default -> false;
+ });
+}
+
+private static Pipeline noRows(Plan plan) { return new Pipeline(new Pipeline.Values(Batch.concat(plan.types(), List.of()))); }
+
+private static Pipeline unlessEmpty(Pipeline read, Plan.Scan scan) { return isNeverTrue(((Pipeline.Scan) read.source()).spec().filter()) ? noRows(scan) : read; }
+
+/** Its source is always a scan. */
+Pipeline scan(Plan.Scan scan, List<DynamicFilter> dynamicFilters) {
         List<KeyFilter> keys = dynamicFilters.stream()
                 .map(dynamicFilter -> new KeyFilter(
                         scan.output().get(dynamicFilter.column()), dynamicFilter.table(), dynamicFilter.key()))
@@ -169,7 +197,7 @@ public final class PhysicalPlanner {
         if (leftDrives == sides.leftBuilds()) {
             bases.put(table, sides.basis());
         }
-        if (lookup != byKeys) {
+        if (lookup != byKeys || (inTerms && !leftDrives && !probe.keepsUnmatchedInput() && tableRows >= Costs.LOOKED_UP_KEYS)) {
             needingNumbers.add(table);
         }
         if (looksUpLeft || looksUpRight) {
@@ -226,12 +254,15 @@ public final class PhysicalPlanner {
     boolean getsItsNumbers(PhysicalPlan plan) {
         return needingNumbers.stream()
                 .allMatch(table -> Stream.concat(
-                                Stream.of(plan.answer()), plan.tables().stream().map(PhysicalPlan.Table::pipeline))
-                        .filter(pipeline ->
+                                Stream.of(plan.answer()), plan.tables().stream().map(PhysicalPlan.Table::pipeline)).flatMap(PhysicalPlanner::withArms).filter(pipeline ->
                                 StageSplit.tablesOf(pipeline.steps()).contains(table))
                         .flatMap(pipeline -> NumberedJoin.of(plan, pipeline, counts).stream())
                         .anyMatch(join -> join.numbers(table)));
     }
+
+    private static Stream<Pipeline> withArms(Pipeline pipeline) {
+ return pipeline.source() instanceof Pipeline.Union union ? Stream.concat(Stream.of(pipeline), union.inputs().stream().flatMap(PhysicalPlanner::withArms)) : Stream.of(pipeline);
+}
 
     /** Whether the older filter has gone into the build side's own key, whose values then say all that it does. */
     private boolean replaces(DynamicFilter added, DynamicFilter older, List<DynamicFilter> onBuild) {
@@ -265,7 +296,30 @@ public final class PhysicalPlanner {
                 : pipeline.then(new Step.Aggregate(Step.Aggregate.Phase.WHOLE, types, all, List.of()));
     }
 
-    private Pipeline aggregate(Plan.Aggregate aggregate, List<DynamicFilter> dynamicFilters) {
+    /** Keys that would filter its input stand for columns that a rewrite moves, and leave it few rows anyway. */
+private Pipeline aggregate(Plan.Aggregate aggregate, List<DynamicFilter> dynamicFilters) {
+ if (!dynamicFilters.isEmpty()) { return aggregateAsItIs(aggregate, dynamicFilters); }
+ return PivotTotals.of(aggregate, estimates::values).map(steps -> pipeline(steps, List.of()))
+   .or(() -> OuterJoinTotals.of(aggregate, this::isWorthSubtracting, estimates::countAlike).map(this::terms))
+   .orElseGet(() -> aggregateAsItIs(aggregate, dynamicFilters));
+}
+
+/** If the left side has the fewer rows, it is the table, and its keys find their partners. */
+private boolean isWorthSubtracting(Plan.Join join) {
+ if (!countsOnNumbers || join.keys().getFirst().nullsMatch()) { return false; }
+ JoinOrderPlanner.Sides sides = order.sides(join, List.of(), List.of());
+ return !sides.leftBuilds() && (counts.isForced() || (sides.left().rows() >= Costs.SUBTRACTED_ROWS && sides.right().documents() >= Costs.LOOKED_UP_KEYS && sides.left().documents() > sides.right().documents()));
+}
+
+private Pipeline terms(Plan totals) {
+ boolean before = inTerms;
+ inTerms = true;
+ Pipeline planned = pipeline(totals, List.of());
+ inTerms = before;
+ return planned;
+}
+
+private Pipeline aggregateAsItIs(Plan.Aggregate aggregate, List<DynamicFilter> dynamicFilters) {
         var whole = new Step.Aggregate(
                 Step.Aggregate.Phase.WHOLE, aggregate.input().types(), aggregate.groupBy(), aggregate.calls());
         if (aggregate.groupBy().isEmpty()
@@ -303,7 +357,7 @@ public final class PhysicalPlanner {
     private Pipeline sort(Plan.Sort sort, List<DynamicFilter> dynamicFilters) {
         Step.Limit limit = binding.bind(sort.offset(), sort.limit());
         if (limit.count() == 0) {
-            return new Pipeline(new Pipeline.Values(Batch.concat(sort.types(), List.of())));
+            return noRows(sort);
         }
         boolean limited = limit.offset() > 0 || limit.count() < Step.ALL;
         Pipeline pipeline = pipeline(sort.input(), limited ? List.of() : dynamicFilters);

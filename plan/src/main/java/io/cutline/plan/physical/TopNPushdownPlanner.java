@@ -84,7 +84,7 @@ final class TopNPushdownPlanner {
                 .takeWhile(key -> key.column() >= 0)
                 .toList();
         long rows = tries.getFirst().rows();
-        Pipeline best = planner.pipeline(scan, List.of()).then(new Step.Sort(scan.types(), leading, rows));
+        Pipeline best = planner.scan(scan, List.of()).then(new Step.Sort(scan.types(), leading, rows));
         int table = planner.addTable(best, scan.types(), List.of(), 0);
 
         Plan standIn =
@@ -103,7 +103,7 @@ final class TopNPushdownPlanner {
         return costs.keys().stream()
                 .map(keys -> new TopNPushdown.Sketch(
                         sorted.output().get(keys.output()),
-                        planner.pipeline(keys.scan(), List.of()).then(new Step.Hash()),
+                        planner.scan(keys.scan(), List.of()).then(new Step.Hash()),
                         (long) keys.rows(),
                         alwaysBloom ? 0 : costs.leastKeys(keys)))
                 .toList();

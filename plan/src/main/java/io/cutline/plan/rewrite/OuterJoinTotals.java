@@ -1,5 +1,6 @@
 package io.cutline.plan.rewrite;
 
+import java.util.function.BiConsumer;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.AggregateCall;
 import io.cutline.core.expr.Expr;
@@ -74,15 +75,16 @@ public final class OuterJoinTotals {
     /**
      * A plan that gives the aggregate's rows, and no longer has the topmost of its outer joins that pays. Empty if there is none, or if a
      * call cannot be made of terms.
-     */
-    public static Optional<Plan> of(Plan.Aggregate aggregate, Predicate<Plan.Join> pays) {
-        List<Type> types = aggregate.input().types();
+ *
+ * @param copied is told each scan, and then one of the new plan that has the same rows
+ */
+    public static Optional<Plan> of(Plan.Aggregate aggregate, Predicate<Plan.Join> pays, BiConsumer<Plan.Scan, Plan.Scan> copied) { List<Type> types = aggregate.input().types();
         // A row that is taken away again must not be the one that spells its group.
         boolean spelled =
                 aggregate.groupBy().stream().anyMatch(column -> types.get(column).hasSpellings());
         return spelled || !isChain(aggregate.input(), MOST_JOINS)
                 ? Optional.empty()
-                : split(aggregate.input(), pays).flatMap(terms -> new OuterJoinTotals(aggregate, terms).plan());
+                : split(aggregate.input(), pays).flatMap(terms -> new OuterJoinTotals(aggregate, terms).plan()).map(new Trimmer(new HashSet<>(), copied)::trim);
     }
 
     /** Whether it is a scan, and scans that are left or anti joined to it. Those give the same rows each time they are read. */
@@ -171,7 +173,7 @@ public final class OuterJoinTotals {
         Plan union = new Plan.UnionAll(Lists.map(Trimmer.first(terms.size()), this::totalsOf));
         Plan added = new Plan.Aggregate(union, Trimmer.first(groups), sums);
         Plan present = groups == 0 ? added : new Plan.Filter(added, Exprs.compare(Op.GT, rows, ZERO));
-        return Optional.of(new Trimmer(new HashSet<>()).trim(new Plan.Project(present, results)));
+        return Optional.of(new Plan.Project(present, results));
     }
 
     /** Whether it skips all the rows but one term's, as a call on a column of the right side does. It may then be of any kind. */

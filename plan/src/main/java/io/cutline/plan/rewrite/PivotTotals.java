@@ -62,7 +62,8 @@ public final class PivotTotals {
      * @param valuesOf guesses how many distinct values a plan's column has
      */
     public static Optional<Plan> of(Plan.Aggregate aggregate, ToDoubleBiFunction<Plan, Integer> valuesOf) {
-        return aggregate.calls().size() > LEAST_SAVED_CALLS && aggregate.input() instanceof Plan.Project input
+        // Rows that are groups already, as those of its own second step are, gain nothing.
+return aggregate.calls().size() > LEAST_SAVED_CALLS && aggregate.input() instanceof Plan.Project input && !(input.input() instanceof Plan.Aggregate)
                 ? new PivotTotals(aggregate, input, valuesOf).plan()
                 : Optional.empty();
     }
@@ -145,9 +146,9 @@ public final class PivotTotals {
                     ref.type().hasSpellings() || ref.type().isArray()
                             ? Double.POSITIVE_INFINITY
                             : valuesOf.applyAsDouble(input.input(), ref.index()));
-        } else if (!(condition instanceof Expr.Call call) || Terms.isConstant(call)) {
-            return condition;
-        } else if (periodsOf(call) == 0) {
+        }
+if (!(condition instanceof Expr.Call call) || Terms.isConstant(call)) { return condition; }
+if (periodsOf(call) == 0) {
             // Only a shard can test for words.
             combinations *= call.op() == Op.MATCH || call.op() == Op.ANY_ELEMENT ? Double.POSITIVE_INFINITY : 1;
             return new Expr.Call(call.op(), call.type(), Lists.map(call.args(), this::overSelectors));

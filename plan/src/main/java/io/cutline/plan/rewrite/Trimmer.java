@@ -1,5 +1,6 @@
 package io.cutline.plan.rewrite;
 
+import java.util.function.BiConsumer;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Table;
 import io.cutline.core.data.Type;
@@ -45,12 +46,13 @@ final class Trimmer {
     record PartColumn(int id, int column) {}
 
     private final Set<PartColumn> wantedOfShared = new HashSet<>();
-    private final Set<PartColumn> wantedOfRoutines;
+    private final Set<PartColumn> wantedOfRoutines; private final BiConsumer<Plan.Scan, Plan.Scan> copied;
 
     /** @param wantedOfRoutines is added to, since routines belong to the whole statement */
-    Trimmer(Set<PartColumn> wantedOfRoutines) {
-        this.wantedOfRoutines = wantedOfRoutines;
-    }
+    Trimmer(Set<PartColumn> wantedOfRoutines) { this(wantedOfRoutines, (_, _) -> {}); }
+
+/** @param copied is told each scan, and then the one that takes its place */
+Trimmer(Set<PartColumn> wantedOfRoutines, BiConsumer<Plan.Scan, Plan.Scan> copied) { this.wantedOfRoutines = wantedOfRoutines; this.copied = copied; }
 
     Plan trim(Plan plan) {
         return exactly(plan, first(plan.types().size()));
@@ -108,14 +110,14 @@ final class Trimmer {
         return switch (plan) {
             case Plan.Scan scan -> {
                 List<Integer> read =
-                        plus(wanted, List.of(scan.filter())).stream().distinct().toList();
+                        plus(Lists.map(wanted, scan.output()::get), List.of(scan.filter())).stream().distinct().toList();
                 Expr filter = Exprs.remap(scan.filter(), positionsOf(read)::get);
                 List<String> nesting = Column.nestingOf(scan.columns());
                 // Only a column tells a nested table from that of its documents.
                 List<Column> kept = read.isEmpty() && !nesting.isEmpty()
                         ? List.of(Table.position(nesting))
                         : Lists.map(read, scan.columns()::get);
-                yield new Trimmed(new Plan.Scan(scan.index(), kept, filter, first(wanted.size())), wanted);
+                var narrow = new Plan.Scan(scan.index(), kept, filter, first(wanted.size())); copied.accept(scan, narrow); yield new Trimmed(narrow, wanted);
             }
             case Plan.Values values ->
                 new Trimmed(
