@@ -93,7 +93,7 @@ final class TextCodec {
             int slot = text.quickHash(row) & (lastRows.length - 1);
             int last = lastRows[slot];
             lastRows[slot] = row;
-            boolean repeat = last < row && !text.isNull(last) && text.same(row, last);
+            boolean repeat = last < row && text.same(row, last);
             out.writeCount(SPELLED_OUT + (repeat ? row - last : 0));
             if (!repeat) {
                 out.writeBytes(text.bytes(), text.start(row), text.length(row));

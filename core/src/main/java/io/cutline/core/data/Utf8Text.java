@@ -91,9 +91,10 @@ public final class Utf8Text {
         return isNull(row) ? null : new String(bytes, starts[row], length(row), StandardCharsets.UTF_8);
     }
 
-    /** Whether two rows that are not NULL have the same value. */
-    boolean same(int row, int other) {
+    /** Whether two rows have the same value, or are both NULL. */
+    public boolean same(int row, int other) {
         return length(row) == length(other)
+                && isNull(row) == isNull(other)
                 && Arrays.equals(bytes, starts[row], starts[row + 1], bytes, starts[other], starts[other + 1]);
     }
 
@@ -111,8 +112,7 @@ public final class Utf8Text {
     Object[] spell() {
         Object[] values = new Object[rows()];
         for (int row = 0; row < values.length; row++) {
-            boolean repeats = row > 0 && values[row - 1] != null && !isNull(row) && same(row, row - 1);
-            values[row] = repeats ? values[row - 1] : get(row);
+            values[row] = row > 0 && same(row, row - 1) ? values[row - 1] : get(row);
         }
         return values;
     }

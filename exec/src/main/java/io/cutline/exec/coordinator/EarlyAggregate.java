@@ -1,9 +1,7 @@
 package io.cutline.exec.coordinator;
 
-import io.cutline.core.data.Vector;
-import io.cutline.plan.logical.Plan;
-import io.cutline.plan.algebra.Lists;
 import io.cutline.core.data.Type;
+import io.cutline.core.data.Vector;
 import io.cutline.core.expr.AggregateCall;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Expr.Ref;
@@ -14,6 +12,8 @@ import io.cutline.exec.operator.BuildSide;
 import io.cutline.exec.operator.Context;
 import io.cutline.exec.operator.InMemoryTable;
 import io.cutline.exec.operator.JoinTable;
+import io.cutline.plan.algebra.Lists;
+import io.cutline.plan.logical.Plan;
 import io.cutline.plan.physical.NumberedJoin;
 import io.cutline.plan.physical.PhysicalPlan;
 import io.cutline.plan.physical.Step;
@@ -35,11 +35,15 @@ public final class EarlyAggregate {
     private static final double MANY_MATCHES = 8;
 
     /** Of those that replace a join and its aggregate: the join, a projection and the merge. */
-private static final int STEPS_FROM_THE_JOIN = 3;
+    private static final int STEPS_FROM_THE_JOIN = 3;
 
-private static final int SAMPLED_ROWS = 1024; private static final double NEARLY_ALL = 0.98;
+    private static final int SAMPLED_ROWS = 1024;
+    private static final double NEARLY_ALL = 0.98;
 
-private final Step.Probe probe;
+    /** Enough if the sample is the whole. */
+    private static final double MOST = 0.25;
+
+    private final Step.Probe probe;
     private final Step.Aggregate aggregate;
     private final int tableWidth;
 
@@ -66,7 +70,10 @@ private final Step.Probe probe;
             List<Step> steps, PhysicalPlan physicalPlan, Context context, Predicate<BuildSide> sendable) {
         return rewrite(
                 steps,
-                context, early -> early.buckets.isPresent() || early.repeatsEachRow(context) || early.groupsByKeyOf(physicalPlan.tables().get(early.probe.table()))
+                context,
+                early -> early.buckets.isPresent()
+                        || early.repeatsEachRow(context)
+                        || early.groupsByKeyOf(physicalPlan.tables().get(early.probe.table()))
                         || early.pays(context.tables().apply(early.probe.table()), sendable));
     }
 
@@ -80,7 +87,10 @@ private final Step.Probe probe;
         return rewrite(
                 steps,
                 context,
-                early -> early.buckets.isPresent() || early.repeatsEachRow(context) || groupedFirst.test(early.probe.table()) || early.groupsByLabelOf(context.tables().apply(early.probe.table()))
+                early -> early.buckets.isPresent()
+                        || early.repeatsEachRow(context)
+                        || groupedFirst.test(early.probe.table())
+                        || early.groupsByLabelOf(context.tables().apply(early.probe.table()))
                         || early.pays(context.tables().apply(early.probe.table()), sendable));
     }
 
@@ -104,10 +114,15 @@ private final Step.Probe probe;
                         BoundBuckets.of(probe, context));
                 if (early.isPossible() && pays.test(early)) {
                     List<Step> own = early.steps();
-int end = own.size() - STEPS_FROM_THE_JOIN;
-List<Step> before = Lists.concat(steps.subList(0, at), own.subList(0, end));
-// Grouping sets are joined last, so the join before them now has an aggregate after it.
-return Stream.of(early.isProduct() ? rewrite(fused(before), context, pays) : before, own.subList(end, own.size()), steps.subList(last + 1, steps.size())).flatMap(List::stream).toList();
+                    int end = own.size() - STEPS_FROM_THE_JOIN;
+                    List<Step> before = Lists.concat(steps.subList(0, at), own.subList(0, end));
+                    // Grouping sets are joined last, so the join before them now has an aggregate after it.
+                    return Stream.of(
+                                    early.isProduct() ? rewrite(fused(before), context, pays) : before,
+                                    own.subList(end, own.size()),
+                                    steps.subList(last + 1, steps.size()))
+                            .flatMap(List::stream)
+                            .toList();
                 }
             }
         }
@@ -115,18 +130,31 @@ return Stream.of(early.isProduct() ? rewrite(fused(before), context, pays) : bef
     }
 
     /** Makes one projection of the two before the last step, if the second computes nothing. */
-private static List<Step> fused(List<Step> steps) {
- int first = steps.size() - 3;
- if (first < 0 || !(steps.get(first) instanceof Step.Project(List<Expr> moved) && steps.get(first + 1) instanceof Step.Project(List<Expr> columns)) || columns.stream().anyMatch(Expr.Call.class::isInstance)) { return steps; }
- return Lists.concat(steps.subList(0, first), List.of(new Step.Project(Lists.map(columns, column -> Exprs.substitute(column, moved))), steps.getLast()));
-}
+    private static List<Step> fused(List<Step> steps) {
+        int first = steps.size() - 3;
+        if (first < 0
+                || !(steps.get(first) instanceof Step.Project(List<Expr> moved)
+                        && steps.get(first + 1) instanceof Step.Project(List<Expr> columns))
+                || columns.stream().anyMatch(Expr.Call.class::isInstance)) {
+            return steps;
+        }
+        return Lists.concat(
+                steps.subList(0, first),
+                List.of(
+                        new Step.Project(Lists.map(columns, column -> Exprs.substitute(column, moved))),
+                        steps.getLast()));
+    }
 
-/** Whether each row meets every one of the table's, as it does each of a query's grouping sets. */
-private boolean isProduct() { return probe.keys().isEmpty() && probe.residual().equals(Expr.TRUE) && probe.kind() == Plan.Join.Kind.INNER; }
+    /** Whether each row meets every one of the table's, as it does each of a query's grouping sets. */
+    private boolean isProduct() {
+        return probe.keys().isEmpty() && probe.residual().equals(Expr.TRUE) && probe.kind() == Plan.Join.Kind.INNER;
+    }
 
-private boolean repeatsEachRow(Context context) {
- return isProduct() && context.tables().apply(probe.table()) instanceof JoinTable table && table.rows().rows() > 1;
-}
+    private boolean repeatsEachRow(Context context) {
+        return isProduct()
+                && context.tables().apply(probe.table()) instanceof JoinTable table
+                && table.rows().rows() > 1;
+    }
 
     /** There are then as many groups before the join as after it, and workers can name each by its place among the keys. */
     private boolean groupsByKeyOf(PhysicalPlan.Table table) {
@@ -138,17 +166,23 @@ private boolean repeatsEachRow(Context context) {
     }
 
     /** Nearly each of the table's rows is then a group too, as by a name. So workers lose nothing by its keys, and need not be sent it. */
-private boolean groupsByLabelOf(BuildSide table) {
- int tableStart = probe.tableIsLeft() ? 0 : probe.types().size();
- return table instanceof JoinTable held && groups().anyMatch(group -> group instanceof Ref ref && !isInput(ref.index()) && isMostlyDistinct(held.rows().column(ref.index() - tableStart)));
-}
+    private boolean groupsByLabelOf(BuildSide table) {
+        int tableStart = probe.tableIsLeft() ? 0 : probe.types().size();
+        return table instanceof JoinTable held
+                && groups().anyMatch(group -> group instanceof Ref ref
+                        && !isInput(ref.index())
+                        && isMostlyDistinct(held.rows().column(ref.index() - tableStart)));
+    }
 
-/** By a sample that is spread over the column, whose equal values may lie together. */
-private static boolean isMostlyDistinct(Vector column) {
- int step = Math.max(1, column.size() / SAMPLED_ROWS);
- long distinct = IntStream.range(0, column.size() / step).mapToObj(row -> column.get(row * step)).distinct().count();
- return column.type() == Type.TEXT && distinct >= NEARLY_ALL * column.size() / step;
-}
+    /** By a sample that is spread over the column, whose equal values may lie together. */
+    private static boolean isMostlyDistinct(Vector column) {
+        int step = Math.max(1, column.size() / SAMPLED_ROWS);
+        long distinct = IntStream.range(0, column.size() / step)
+                .mapToObj(row -> column.get(row * step))
+                .distinct()
+                .count();
+        return column.type() == Type.TEXT && distinct >= (step == 1 ? MOST : NEARLY_ALL) * column.size() / step;
+    }
 
     private boolean groupsOnlyByKey() {
         return buckets.isEmpty() && groupedColumns().size() == 1;
@@ -177,16 +211,21 @@ private static boolean isMostlyDistinct(Vector column) {
                 && !aggregate.phase().takesStates()
                 && (buckets.isPresent()
                         || (!probe.keys().isEmpty() && probe.residual().equals(Expr.TRUE))
-// With no column to group by, it would make up a group of no rows.
-|| (isProduct() && !groupedColumns().isEmpty()))
-&& groups().allMatch(group -> group instanceof Ref || columnsOf(group).noneMatch(this::isInput) || (isProduct() && choosesAColumn(group)))
+                        // With no column to group by, it would make up a group of no rows.
+                        || (isProduct() && !groupedColumns().isEmpty()))
+                && groups().allMatch(group -> group instanceof Ref
+                        || columnsOf(group).noneMatch(this::isInput)
+                        || (isProduct() && choosesAColumn(group)))
                 && aggregate.calls().stream().allMatch(this::canGoFirst);
     }
 
     /** Whether it gives one of the input's columns or none, by the table's row alone, as a key of grouping sets does. */
-private boolean choosesAColumn(Expr group) {
- return group instanceof Expr.Call call && call.op() == Op.CASE && call.args().stream().allMatch(arg -> arg instanceof Ref || columnsOf(arg).noneMatch(this::isInput));
-}
+    private boolean choosesAColumn(Expr group) {
+        return group instanceof Expr.Call call
+                && call.op() == Op.CASE
+                && call.args().stream()
+                        .allMatch(arg -> arg instanceof Ref || columnsOf(arg).noneMatch(this::isInput));
+    }
 
     private boolean canGoFirst(AggregateCall call) {
         // An array would lack the NULLs that an outer join makes up, and is no smaller than its rows.
@@ -264,9 +303,11 @@ private boolean choosesAColumn(Expr group) {
     }
 
     /** A call that has no filter is added up faster. */
-private AggregateCall withoutIdleFilter(AggregateCall call) {
- return call.filter() >= 0 && values.get(call.filter()).equals(Expr.TRUE) && isProduct() ? new AggregateCall(call.kind(), call.type(), call.args(), false, -1, call.merges(), call.order()) : call;
-}
+    private AggregateCall withoutIdleFilter(AggregateCall call) {
+        return call.filter() >= 0 && values.get(call.filter()).equals(Expr.TRUE) && isProduct()
+                ? new AggregateCall(call.kind(), call.type(), call.args(), false, -1, call.merges(), call.order())
+                : call;
+    }
 
     /** Adds a call's state to the types of the join's new input, and to the values that are taken from its output. */
     private void addStates(AggregateCall call, List<Type> inputTypes, List<Type> types, List<Expr> states) {

@@ -53,7 +53,8 @@ final class JoinOffers {
                                 .answer(attempt.context(), attempt.out())));
             case TOP_GROUPS_BY_KEYS -> top.flatMap(groups -> groups.byKeys(scans, context));
             case DIVIDED ->
-                top.filter(TopGroups::groupsByKey).isPresent() ? Optional.empty()
+                top.filter(TopGroups::groupsByKey).isPresent()
+                        ? Optional.empty()
                         : runner.tasks().divide(plan, pipeline).map(this::divided);
             case NO_KEYS -> noKeys();
             case TOP_ROWS ->

@@ -1,7 +1,5 @@
 package io.cutline.exec.coordinator;
 
-import java.util.stream.Collectors;
-import io.cutline.plan.physical.Estimate;
 import io.cutline.core.data.Batch;
 import io.cutline.core.data.DoubleVector;
 import io.cutline.core.data.LongVector;
@@ -20,6 +18,7 @@ import io.cutline.exec.operator.RowCollector;
 import io.cutline.exec.operator.Sink;
 import io.cutline.plan.logical.Plan;
 import io.cutline.plan.physical.BuildKey;
+import io.cutline.plan.physical.Estimate;
 import io.cutline.plan.physical.JoinMethod;
 import io.cutline.plan.physical.LateKey;
 import io.cutline.plan.physical.NumberedSide;
@@ -37,6 +36,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -61,7 +61,7 @@ final class TopGroups {
     private static final int KEYS_PER_REPEATED = 32;
 
     /** A label is worth trying if at most so many of the table's rows have each of its values, on average. */
-private static final int KEYS_PER_LABEL = 8;
+    private static final int KEYS_PER_LABEL = 8;
 
     /** Far more than the rounding of the bounds can add up to. */
     private static final double MARGIN = 1 + 1e-6;
@@ -79,14 +79,22 @@ private static final int KEYS_PER_LABEL = 8;
 
     private final AggregateCall call;
 
-/** The table's columns that are grouped by. Empty if the key is among the groups. */
-private final List<Integer> labels;
+    /** The table's columns that are grouped by. Empty if the key is among the groups. */
+    private final List<Integer> labels;
 
     /** @param others the highest bound of any key that is not among them, if the table has it once */
     private record Candidates(Batch keys, double others) {}
 
     private TopGroups(
-            PhysicalPlan plan, Pipeline pipeline, int probeAt, int sortAt, List<Expr> inputs, AggregateCall call, List<Integer> labels) { this.labels = labels; this.plan = plan;
+            PhysicalPlan plan,
+            Pipeline pipeline,
+            int probeAt,
+            int sortAt,
+            List<Expr> inputs,
+            AggregateCall call,
+            List<Integer> labels) {
+        this.labels = labels;
+        this.plan = plan;
         this.pipeline = pipeline;
         this.probeAt = probeAt;
         this.sortAt = sortAt;
@@ -143,12 +151,16 @@ private final List<Integer> labels;
         List<Expr> groups = aggregate.groupBy().stream().map(values::apply).toList();
         List<Expr> read = call.columns().stream().map(values::apply).toList();
         int tableStart = probe.tableIsLeft() ? 0 : probe.types().size();
-boolean hasKey = groups.stream().anyMatch(group -> group instanceof Ref ref && (ref.index() == inputKey || ref.index() == tableKey));
-List<Integer> labels = groups.stream().filter(group -> !hasKey && group instanceof Ref ref && !isInput.test(ref.index())).map(group -> ((Ref) group).index() - tableStart).toList();
-boolean possible = isWholeSum(call, aggregate.types())
+        boolean hasKey = groups.stream()
+                .anyMatch(group -> group instanceof Ref ref && (ref.index() == inputKey || ref.index() == tableKey));
+        List<Integer> labels = groups.stream()
+                .filter(group -> !hasKey && group instanceof Ref ref && !isInput.test(ref.index()))
+                .map(group -> ((Ref) group).index() - tableStart)
+                .toList();
+        boolean possible = isWholeSum(call, aggregate.types())
                 && !table.keys().getFirst().nullsMatch()
                 && (hasKey || !labels.isEmpty())
-// A part of a key's rows could sum to more than all of them do.
+                // A part of a key's rows could sum to more than all of them do.
                 && groups.stream()
                         .flatMapToInt(group -> Exprs.columns(group).stream())
                         .allMatch(column -> column == inputKey || !isInput.test(column))
@@ -187,9 +199,11 @@ boolean possible = isWholeSum(call, aggregate.types())
     }
 
     /** Whether each group belongs to one key, as it must for a join by keys. */
-boolean groupsByKey() { return labels.isEmpty(); }
+    boolean groupsByKey() {
+        return labels.isEmpty();
+    }
 
-/** Fills the join's table. Empty if that has spilled, or has no keys. */
+    /** Fills the join's table. Empty if that has spilled, or has no keys. */
     Optional<JoinStrategy> byKeys(Scans scans, Context outer) {
         return groupsByKey() && outer.tables().apply(probe.table()) instanceof JoinTable table && table.mayMatch()
                 ? Optional.of(attempt -> answer(table, scans, attempt.context(), attempt.out()))
@@ -227,11 +241,14 @@ boolean groupsByKey() { return labels.isEmpty(); }
                     driver.steps().stream().anyMatch(step -> step instanceof Step.Probe other && other.pairs());
             // Each key is bounded in one piece, so all places count as one range.
             return LateKey.carry(bounding(scans, Integer.MAX_VALUE), key, true, _ -> 0)
-                    .filter(_ -> !repeatsMembers && (groupsByKey() || (driver.table() == probe.table() && hasManyValues(driver, scans))))
-.map(bounding -> attempt -> {
- var run = new NumberedJoinRun(join, sorted, plan, attempt.numbered(), observer);
- return groupsByKey() ? answer(run, bounding.steps(), scans, attempt.context(), attempt.out()) : answerByLabels(run, bounding.steps(), scans, attempt.context(), attempt.out());
-});
+                    .filter(_ -> !repeatsMembers
+                            && (groupsByKey() || (driver.table() == probe.table() && hasManyValues(driver, scans))))
+                    .map(bounding -> attempt -> {
+                        var run = new NumberedJoinRun(join, sorted, plan, attempt.numbered(), observer);
+                        return groupsByKey()
+                                ? answer(run, bounding.steps(), scans, attempt.context(), attempt.out())
+                                : answerByLabels(run, bounding.steps(), scans, attempt.context(), attempt.out());
+                    });
         });
     }
 
@@ -258,33 +275,47 @@ boolean groupsByKey() { return labels.isEmpty(); }
     }
 
     /** Labels of few values make groups of many keys, whose bounds prove nothing. */
-private static boolean hasManyValues(NumberedSide side, Scans scans) {
- Pipeline.Scan origin = side.origin();
- double documents = origin.estimate().map(Estimate::documents).orElse(0.0);
- return scans.isForced() || origin.spec().output().stream().map(origin.spec().columns()::get).anyMatch(column -> column.fullText() || column.isId()
-   || (!column.type().isArray() && scans.statistics(origin.index(), column, documents).distinct() * KEYS_PER_LABEL >= documents));
-}
+    private static boolean hasManyValues(NumberedSide side, Scans scans) {
+        Pipeline.Scan origin = side.origin();
+        double documents = origin.estimate().map(Estimate::documents).orElse(0.0);
+        return scans.isForced()
+                || origin.spec().output().stream()
+                        .map(origin.spec().columns()::get)
+                        .anyMatch(column -> column.fullText()
+                                || column.isId()
+                                || (!column.type().isArray()
+                                        && scans.statistics(origin.index(), column, documents)
+                                                                .distinct()
+                                                        * KEYS_PER_LABEL
+                                                >= documents));
+    }
 
-private Outcome answerByLabels(NumberedJoinRun sorted, List<Step> bounding, Scans scans, Context context, Sink out) {
- Members all = sorted.select(sorted.driver(), context);
- if (all.classes().isPresent()) {
-  return new Outcome.Declined(JoinMethod.Premise.GROUP_BOUNDS, "Top groups: not tried, since the groups were few");
- }
- MemberGroups groups = new MemberGroups(sorted.driver(), all, labels, context);
- RowCollector bounds = new RowCollector(context.memory());
- sorted.scan(List.of(sorted.driver().placesOnly()), List.of(all), bounding, context, bounds);
- Batch rows = bounds.drain(boundsOf(Type.INTEGER));
- Map<Integer, Double> excess = IntStream.range(0, rows.rows()).filter(row -> !rows.column(0).isNull(row)).boxed()
-   .collect(Collectors.toMap(row -> Math.toIntExact((Long) rows.column(0).get(row)), row -> (Double) rows.column(2).get(row)));
- var candidates = groups.highest(GROUPS_PER_KEPT * keptByWorkers(scans), thresholdOf(rows), excess);
- int[] places = candidates.places();
- double bound = candidates.others() * MARGIN;
- RowCollector best = new RowCollector(context.memory());
- if (Double.isFinite(bound) && places.length > 0) {
-  sorted.run(List.of(sorted.fetch(all.numbersAt(places), context)), context, best);
- }
- return finishIfProved(best.drain(sort.types()), bound, places.length, all.size(), scans, context, out);
-}
+    private Outcome answerByLabels(
+            NumberedJoinRun sorted, List<Step> bounding, Scans scans, Context context, Sink out) {
+        Members all = sorted.select(sorted.driver(), context);
+        if (all.classes().isPresent()) {
+            return new Outcome.Declined(
+                    JoinMethod.Premise.GROUP_BOUNDS, "Top groups: not tried, since the groups were few");
+        }
+        MemberGroups groups = new MemberGroups(sorted.driver(), all, labels, context);
+        RowCollector bounds = new RowCollector(context.memory());
+        sorted.scan(List.of(sorted.driver().placesOnly()), List.of(all), bounding, context, bounds);
+        Batch rows = bounds.drain(boundsOf(Type.INTEGER));
+        Map<Integer, Double> excess = IntStream.range(0, rows.rows())
+                .filter(row -> !rows.column(0).isNull(row))
+                .boxed()
+                .collect(Collectors.toMap(
+                        row -> Math.toIntExact((Long) rows.column(0).get(row)),
+                        row -> (Double) rows.column(2).get(row)));
+        var candidates = groups.highest(GROUPS_PER_KEPT * keptByWorkers(scans), thresholdOf(rows), excess);
+        int[] places = candidates.places();
+        double bound = candidates.others() * MARGIN;
+        RowCollector best = new RowCollector(context.memory());
+        if (Double.isFinite(bound) && places.length > 0) {
+            sorted.run(List.of(sorted.fetch(all.numbersAt(places), context)), context, best);
+        }
+        return finishIfProved(best.drain(sort.types()), bound, places.length, all.size(), scans, context, out);
+    }
 
     private static int[] inOrder(Vector places) {
         return Arrays.stream(((LongVector) places).values())
@@ -351,7 +382,7 @@ private Outcome answerByLabels(NumberedJoinRun sorted, List<Step> bounding, Scan
     private Candidates candidates(Batch rows, Scans scans) {
         double[] sums = ((DoubleVector) rows.column(2)).values();
         double thresholds = thresholdOf(rows);
-    int[] reported = IntStream.range(0, rows.rows())
+        int[] reported = IntStream.range(0, rows.rows())
                 .filter(row -> !rows.column(0).isNull(row))
                 .boxed()
                 .sorted(Comparator.comparingDouble(row -> -sums[row]))
@@ -364,10 +395,14 @@ private Outcome answerByLabels(NumberedJoinRun sorted, List<Step> bounding, Scan
     }
 
     /** The bound of a key that no worker has named. */
-private static double thresholdOf(Batch bounds) {
- double[] sums = ((DoubleVector) bounds.column(2)).values();
- return IntStream.range(0, bounds.rows()).filter(bounds.column(0)::isNull).mapToDouble(row -> sums[row]).max().orElse(0);
-}
+    private static double thresholdOf(Batch bounds) {
+        double[] sums = ((DoubleVector) bounds.column(2)).values();
+        return IntStream.range(0, bounds.rows())
+                .filter(bounds.column(0)::isNull)
+                .mapToDouble(row -> sums[row])
+                .max()
+                .orElse(0);
+    }
 
     /** As a scan of its own, since reports know scans by identity. */
     private void run(Scans scans, List<Step> steps, Context context, Sink out) {

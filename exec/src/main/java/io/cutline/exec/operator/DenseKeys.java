@@ -8,7 +8,7 @@ import java.util.Optional;
 /** Finds a table's rows by whole numbers that lie close together, as ids often do, with one read of an array and no hash. */
 final class DenseKeys {
     /** At this, it takes about as much memory as a hash index would. */
-    private static final int MOST_RANGE_PER_KEY = 8;
+    static final int MOST_RANGE_PER_KEY = 8;
 
     private final long lowest;
     /** By distance from the lowest key, a row plus one. */

@@ -16,7 +16,6 @@ import io.cutline.plan.physical.BuildKey;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
@@ -90,7 +89,9 @@ public final class JoinTable extends InMemoryTable {
 
     private final Chains chains;
     private final long bytes;
-    private KeyIndex index;
+    /** For each key, the first row that has it, or -1. Null until it is needed, unless it came of making the chains. */
+    private Function<Batch, int[]> hashed;
+
     private Function<Batch, int[]> finder;
     private Vector distinctKeys;
 
@@ -98,10 +99,10 @@ public final class JoinTable extends InMemoryTable {
         this(chains, sizeInBytes(chains.rows(), chains.keys().size()), null);
     }
 
-    private JoinTable(Chains chains, long bytes, KeyIndex index) {
+    private JoinTable(Chains chains, long bytes, Function<Batch, int[]> hashed) {
         this.chains = chains;
         this.bytes = bytes;
-        this.index = index;
+        this.hashed = hashed;
     }
 
     /** Chains the rows, and leaves the context's memory charged for the result. */
@@ -116,23 +117,44 @@ public final class JoinTable extends InMemoryTable {
             return new JoinTable(new Chains(rows, keyColumns, Batches.range(0, rows.rows()), next), bytes, null);
         }
 
-        KeyIndex index = new KeyIndex(Batches.types(comparable(keyRows.slice(0, 0))), rows.rows());
+        CodedText coded = codedKey(keyRows);
+        CodeIndex byCode = coded == null ? null : new CodeIndex(rows.rows());
+        KeyIndex byValue = coded == null ? new KeyIndex(Batches.types(keyRows), rows.rows()) : null;
         int[] first = new int[rows.rows()];
         int keyCount = 0;
         for (int from = 0; from < rows.rows(); from += Batch.TARGET_ROWS) {
             context.checkpoint().run();
             int[] picked = matchable(rows, keys, from, Math.min(rows.rows(), from + Batch.TARGET_ROWS));
-            int[] numbers = index.add(comparable(keyRows.gather(picked, picked.length)));
+            int[] found = coded != null
+                    ? byCode.add(coded.codes(), picked)
+                    : byValue.add(keyRows.gather(picked, picked.length));
             for (int i = 0; i < picked.length; i++) {
-                if (numbers[i] < keyCount) {
-                    next[picked[i]] = next[first[numbers[i]]];
-                    next[first[numbers[i]]] = picked[i];
+                int head = coded != null ? found[i] : found[i] < keyCount ? first[found[i]] : picked[i];
+                if (head == picked[i]) {
+                    first[keyCount++] = head;
                 } else {
-                    first[keyCount++] = picked[i];
+                    next[picked[i]] = next[head];
+                    next[head] = picked[i];
                 }
             }
         }
-        return new JoinTable(new Chains(rows, keyColumns, Arrays.copyOf(first, keyCount), next), bytes, index);
+        Chains chains = new Chains(rows, keyColumns, Arrays.copyOf(first, keyCount), next);
+        return new JoinTable(chains, bytes, coded != null ? finderOf(byCode) : finderOf(byValue, chains.first()));
+    }
+
+    private static Function<Batch, int[]> finderOf(CodeIndex index) {
+        return keys -> index.find(ObjectVector.codesOf(keys.column(0)).codes());
+    }
+
+    /** @param first the first row of each of the index's keys */
+    private static Function<Batch, int[]> finderOf(KeyIndex index, int[] first) {
+        return keys -> {
+            int[] matches = Repeats.numbers(keys, index::find);
+            for (int i = 0; i < matches.length; i++) {
+                matches[i] = matches[i] < 0 ? -1 : first[matches[i]];
+            }
+            return matches;
+        };
     }
 
     /** Whether it has whole numbers that rise, as tags do. No two are then equal. */
@@ -152,7 +174,7 @@ public final class JoinTable extends InMemoryTable {
         return keyRows.columns().size() == 1 ? ObjectVector.codesOf(keyRows.column(0)) : null;
     }
 
-    /** The table's own keys, as its index holds them. */
+    /** Keys as {@link DenseKeys} takes them. */
     private static Batch comparable(Batch keyRows) {
         CodedText coded = codedKey(keyRows);
         return coded == null ? keyRows : new Batch(keyRows.rows(), List.of(Batches.asNumbers(coded.codes())));
@@ -297,12 +319,11 @@ public final class JoinTable extends InMemoryTable {
     @Override
     int[] firstMatches(Batch keys) {
         CodedText own = hasSingleKey() ? ObjectVector.codesOf(keyColumn(0)) : null;
-        return finder().apply(
-                        own == null
-                                ? keys
-                                : new Batch(
-                                        keys.rows(), List.of(Batches.asNumbers(codesIn(own.dictionary(), (ObjectVector)
-                                                keys.column(0))))));
+        if (own == null) {
+            return finder().apply(keys);
+        }
+        var alike = new CodedText(own.dictionary(), codesIn(own.dictionary(), (ObjectVector) keys.column(0)));
+        return finder().apply(keys.with(0, new ObjectVector(alike)));
     }
 
     /** A text that the dictionary lacks gets a code that neither a text nor NULL has. */
@@ -324,23 +345,25 @@ public final class JoinTable extends InMemoryTable {
 
     private synchronized Function<Batch, int[]> finder() {
         if (finder == null) {
-            Optional<DenseKeys> dense = hasSingleKey()
-                    ? DenseKeys.of(
-                            comparable(Batches.columns(rows(), chains.keys())).column(0), chains.first())
-                    : Optional.empty();
-            finder = dense.isPresent() ? dense.get()::find : this::findByHash;
-            index = dense.isPresent() ? null : index;
+            Batch keyRows = Batches.columns(rows(), chains.keys());
+            boolean coded = codedKey(keyRows) != null;
+            // Codes are close together only if the table has much of their dictionary.
+            boolean mayBeDense = hasSingleKey()
+                    && (!coded
+                            || hashed == null
+                            || codedKey(keyRows).dictionary().size() / DenseKeys.MOST_RANGE_PER_KEY < keyCount());
+            DenseKeys dense = mayBeDense
+                    ? DenseKeys.of(comparable(keyRows).column(0), chains.first())
+                            .orElse(null)
+                    : null;
+            if (dense != null) {
+                finder = coded ? keys -> dense.find(comparable(keys)) : dense::find;
+            } else {
+                finder = hashed != null ? hashed : CpuScheduler.keepingCore(this::buildIndex);
+            }
+            hashed = null;
         }
         return finder;
-    }
-
-    private int[] findByHash(Batch keys) {
-        int[] matches = Repeats.numbers(keys, index()::find);
-        int[] first = chains.first();
-        for (int i = 0; i < matches.length; i++) {
-            matches[i] = matches[i] < 0 ? -1 : first[matches[i]];
-        }
-        return matches;
     }
 
     private Vector keyColumn(int key) {
@@ -374,17 +397,16 @@ public final class JoinTable extends InMemoryTable {
                 : Batches.columns(rows(), chains.keys()).gather(chains.first(), keyCount());
     }
 
-    private synchronized KeyIndex index() {
-        if (index == null) {
-            index = CpuScheduler.keepingCore(this::buildIndex);
+    private Function<Batch, int[]> buildIndex() {
+        CodedText coded = codedKey(Batches.columns(rows(), chains.keys()));
+        if (coded != null) {
+            CodeIndex byCode = new CodeIndex(keyCount());
+            byCode.add(coded.codes(), chains.first());
+            return finderOf(byCode);
         }
-        return index;
-    }
-
-    private KeyIndex buildIndex() {
-        Batch keyRows = comparable(keyRows());
-        KeyIndex built = new KeyIndex(Batches.types(keyRows), keyCount());
-        built.add(keyRows);
-        return built;
+        Batch keyRows = keyRows();
+        KeyIndex byValue = new KeyIndex(Batches.types(keyRows), keyCount());
+        byValue.add(keyRows);
+        return finderOf(byValue, chains.first());
     }
 }

@@ -4,6 +4,7 @@ import io.cutline.core.data.Batch;
 import io.cutline.core.data.DoubleVector;
 import io.cutline.core.data.LongVector;
 import io.cutline.core.data.ObjectVector;
+import io.cutline.core.data.Utf8Text;
 import io.cutline.core.data.Vector;
 import java.util.Arrays;
 import java.util.function.Function;
@@ -46,10 +47,16 @@ final class Repeats {
         return count;
     }
 
-    /** Text is compared by reference, which is how a shard's dictionary and a join's table repeat it. */
+    /** Strings are compared by reference, which is how a shard's dictionary and a join's table repeat them. */
     @SuppressWarnings("ReferenceEquality")
     private static void markChanges(Vector column, int rows, int[] changed) {
         switch (column) {
+            case ObjectVector _
+            when ObjectVector.utf8Of(column) instanceof Utf8Text text -> {
+                for (int row = 1; row < rows; row++) {
+                    changed[row] |= text.same(row, row - 1) ? 0 : 1;
+                }
+            }
             case ObjectVector objects -> {
                 Object[] values = objects.values();
                 for (int row = 1; row < rows; row++) {

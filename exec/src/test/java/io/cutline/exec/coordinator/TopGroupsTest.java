@@ -1,7 +1,5 @@
 package io.cutline.exec.coordinator;
 
-import io.cutline.core.knob.Tuning;
-import org.junit.jupiter.params.provider.EnumSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.core.data.Column;
@@ -11,6 +9,7 @@ import io.cutline.core.data.Type;
 import io.cutline.core.expr.AggregateCall;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.SortKey;
+import io.cutline.core.knob.Tuning;
 import io.cutline.exec.Execution;
 import io.cutline.exec.exchange.Branching;
 import io.cutline.plan.logical.Plan;
@@ -29,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** The first groups by a sum or a count are the reference's, whether or not the bounds rule out the rest. */
 class TopGroupsTest {
@@ -105,33 +105,56 @@ class TopGroupsTest {
     }
 
     /** Some labels belong to one supplier, some to a few, and one to many whose orders are few each but most together. */
-@ParameterizedTest
-@EnumSource
-void theFirstGroupsByALabelAreExact(Amounts amounts) throws IOException {
- Random random = new Random(SEED);
- List<List<Object>> suppliers = IntStream.range(0, SUPPLIERS + 20).mapToObj(row -> List.<Object>of(
-   "s" + (row < SUPPLIERS ? row : random.nextInt(30)), row >= 40 && row < SUPPLIERS ? 1000L : row % 35)).toList();
- List<List<Object>> orders = IntStream.range(0, ORDERS).mapToObj(row -> order(amounts, row, random)).toList();
- Map<String, List<List<Object>>> data = Map.of("suppliers", suppliers, "orders", orders);
- Plan joined = Plans.join(Plan.Join.Kind.INNER, new Plan.Scan("orders", Plans.MAPPING.fields().stream().map(Mapping.Field::column).toList(), Expr.TRUE, List.of(0, 1)), Plans.scan("suppliers", 2000));
- AggregateCall sum = new AggregateCall(AggregateCall.Kind.SUM, Type.BIGINT, List.of(1), false, -1);
- StringBuilder analyses = new StringBuilder();
- // With few tags the members would come as classes, which have no places.
- try (var _ = Tuning.apply(Tuning.of(Map.of("passing_classes.most_tags", 4), _ -> false));
-   TestCluster cluster = new TestCluster(folder, TestCluster.SETTINGS.with(KeyNumbering.ON), ProjectionMode.ON)) {
-  for (var index : data.entrySet()) { cluster.create(index.getKey(), Plans.MAPPING, 3, 65_000); cluster.load(index.getKey(), index.getValue()); }
-  for (int i = 0; i < 24; i++) {
-   Plan plan = new Plan.Sort(new Plan.Aggregate(joined, List.of(3), List.of(sum, Plans.COUNT)),
-     List.of(new SortKey(1 + i % 2, true, random.nextBoolean()), new SortKey(0, true, false)), new Expr.Literal(Type.BIGINT, 0L), new Expr.Literal(Type.BIGINT, 1L + i / 2));
-   try (Execution execution = cluster.start(TestCluster.NODES.get(i % 4), plan)) {
-    assertThat(RandomPlansTest.comparable(TestCluster.rows(execution), plan)).as("-Dseed=%d, plan %d", SEED, i).isEqualTo(RandomPlansTest.comparable(new Reference(data).run(plan), plan));
-    analyses.append(execution.analysis());
-   }
-  }
-  cluster.awaitIdle();
- }
- assertThat(analyses).as("-Dseed=%d", SEED).contains("the bounds ruled out");
-}
+    @ParameterizedTest
+    @EnumSource
+    void theFirstGroupsByALabelAreExact(Amounts amounts) throws IOException {
+        Random random = new Random(SEED);
+        List<List<Object>> suppliers = IntStream.range(0, SUPPLIERS + 20)
+                .mapToObj(row -> List.<Object>of(
+                        "s" + (row < SUPPLIERS ? row : random.nextInt(30)),
+                        row >= 40 && row < SUPPLIERS ? 1000L : row % 35))
+                .toList();
+        List<List<Object>> orders = IntStream.range(0, ORDERS)
+                .mapToObj(row -> order(amounts, row, random))
+                .toList();
+        Map<String, List<List<Object>>> data = Map.of("suppliers", suppliers, "orders", orders);
+        Plan joined = Plans.join(
+                Plan.Join.Kind.INNER,
+                new Plan.Scan(
+                        "orders",
+                        Plans.MAPPING.fields().stream()
+                                .map(Mapping.Field::column)
+                                .toList(),
+                        Expr.TRUE,
+                        List.of(0, 1)),
+                Plans.scan("suppliers", 2000));
+        AggregateCall sum = new AggregateCall(AggregateCall.Kind.SUM, Type.BIGINT, List.of(1), false, -1);
+        StringBuilder analyses = new StringBuilder();
+        // With few tags the members would come as classes, which have no places.
+        try (var _ = Tuning.apply(Tuning.of(Map.of("passing_classes.most_tags", 4), _ -> false));
+                TestCluster cluster =
+                        new TestCluster(folder, TestCluster.SETTINGS.with(KeyNumbering.ON), ProjectionMode.ON)) {
+            for (var index : data.entrySet()) {
+                cluster.create(index.getKey(), Plans.MAPPING, 3, 65_000);
+                cluster.load(index.getKey(), index.getValue());
+            }
+            for (int i = 0; i < 24; i++) {
+                Plan plan = new Plan.Sort(
+                        new Plan.Aggregate(joined, List.of(3), List.of(sum, Plans.COUNT)),
+                        List.of(new SortKey(1 + i % 2, true, random.nextBoolean()), new SortKey(0, true, false)),
+                        new Expr.Literal(Type.BIGINT, 0L),
+                        new Expr.Literal(Type.BIGINT, 1L + i / 2));
+                try (Execution execution = cluster.start(TestCluster.NODES.get(i % 4), plan)) {
+                    assertThat(RandomPlansTest.comparable(TestCluster.rows(execution), plan))
+                            .as("-Dseed=%d, plan %d", SEED, i)
+                            .isEqualTo(RandomPlansTest.comparable(new Reference(data).run(plan), plan));
+                    analyses.append(execution.analysis());
+                }
+            }
+            cluster.awaitIdle();
+        }
+        assertThat(analyses).as("-Dseed=%d", SEED).contains("the bounds ruled out");
+    }
 
     /** Totals pass 2^63 in both directions, and the largest differ by less than a double can tell. */
     @Test

@@ -73,6 +73,31 @@ class LargeSegmentsTest {
     }
 
     @Test
+    void scatteredRowsGetTheirKeysAndIdsFromTheCacheOnceTheyHavePaidForIt() throws IOException {
+        try (OneShard one = open()) {
+            for (long flush = 0; flush < FLUSHES; flush++) {
+                one.apply(LongStream.range(flush * ROWS_PER_FLUSH, (flush + 1) * ROWS_PER_FLUSH)
+                        .mapToObj(n -> OneShard.document("d" + n, "k" + n, n % 100))
+                        .toList());
+                one.settle(5);
+            }
+            one.settle(100);
+            List<List<Object>> expected = LongStream.iterate(7, n -> n < FLUSHES * ROWS_PER_FLUSH, n -> n + 100)
+                    .mapToObj(n -> List.<Object>of("d" + n, "k" + n, 7L))
+                    .toList();
+            for (int scan = 0; scan < 4; scan++) {
+                assertThat(one.rows(ONE_ROW, one.shard.maxSeqNo())).containsExactlyInAnyOrderElementsOf(expected);
+            }
+            assertThat(one.store.dictionaryBytes()).as("built by a scan").isZero();
+
+            one.settle(1);
+
+            assertThat(one.store.dictionaryBytes()).isPositive();
+            assertThat(one.rows(ONE_ROW, one.shard.maxSeqNo())).containsExactlyInAnyOrderElementsOf(expected);
+        }
+    }
+
+    @Test
     void aFewScatteredMatchesAreCountedOnceAScanHasBuiltTheirPostings() throws IOException {
         try (OneShard one = open()) {
             for (int flush = 0; flush < 26; flush++) {

@@ -322,9 +322,13 @@ public final class Unnester {
         Opened unknown =
                 any.comparisons().size() == 1 ? rows : rows.and(List.of(Terms.isNull(Exprs.and(any.comparisons()))));
         Expr metNull = exists(unknown.and(List.of(innerNull)));
-// If the rows are the same for every outer row, both answers are constants, and the condition can sink into a scan.
-Expr isNullAndMeets = unknown.conditions().isEmpty() && !Terms.isFragile(any.outerNull()) ? Exprs.and(List.of(any.outerNull(), exists(unknown))) : exists(unknown.and(List.of(any.outerNull())));
-return Exprs.or(List.of(metNull, isNullAndMeets));
+        // If the rows are the same for every outer row, both answers are constants, and the condition can sink into a
+        // scan.
+        Expr isNullAndMeets =
+                unknown.conditions().isEmpty() && !Terms.isFragile(any.outerNull()) && !workspace.isFragile(any.rows())
+                        ? Exprs.and(List.of(any.outerNull(), exists(unknown)))
+                        : exists(unknown.and(List.of(any.outerNull())));
+        return Exprs.or(List.of(metNull, isNullAndMeets));
     }
 
     private Expr exists(Opened rows) {

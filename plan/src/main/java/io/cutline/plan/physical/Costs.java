@@ -50,7 +50,7 @@ final class Costs {
     /** A further table of fewer rows is sent whole, and needs no column of its own in a join index. */
     static final double LOOKED_UP_KEYS = 4096;
     /** Fewer rows are sooner joined than two more scans are begun. */
-static final double SUBTRACTED_ROWS = 50_000;
+    static final double SUBTRACTED_ROWS = 50_000;
 
     /** The most rows that a numbered index may have for a key, on average. */
     static final double MEMBERS_PER_KEY = 4;

@@ -10,7 +10,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -42,9 +42,9 @@ final class DistinctAggregate {
      * Calls with different arguments would make nearly every row a group of its own. So if the input is cheap, it is read once for
      * each set of arguments, whose columns are NULL in the rows of the other readings.
      *
-     * @param input plans the input, each time afresh
+     * @param input plans the input, each time afresh. It is told whether there are several readings
      */
-    static Pipeline plan(Step.Aggregate whole, Supplier<Pipeline> input, boolean isCheap) {
+    static Pipeline plan(Step.Aggregate whole, Function<Boolean, Pipeline> input, boolean isCheap) {
         List<AggregateCall> distinct = Lists.filter(whole.calls(), AggregateCall::distinct);
         Map<List<Integer>, List<AggregateCall>> byArguments = distinct.stream()
                 .collect(Collectors.groupingBy(AggregateCall::columns, LinkedHashMap::new, Collectors.toList()));
@@ -56,8 +56,9 @@ final class DistinctAggregate {
         for (List<AggregateCall> calls : apart ? byArguments.values() : List.of(distinct)) {
             readings.add(planner.reading(calls, readings.isEmpty()));
         }
-        List<Pipeline> arms =
-                Lists.map(readings, reading -> planner.padded(input.get().then(reading.step), reading));
+        List<Pipeline> arms = Lists.map(
+                readings,
+                reading -> planner.padded(input.apply(readings.size() > 1).then(reading.step), reading));
         List<Integer> groupBy =
                 IntStream.range(0, whole.groupBy().size()).boxed().toList();
         List<Step> second = List.of(new Step.Aggregate(Phase.WHOLE, planner.types, groupBy, planner.results));

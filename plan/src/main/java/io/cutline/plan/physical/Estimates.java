@@ -116,7 +116,9 @@ final class Estimates {
     }
 
     /** Gives a scan the count of another that has the same rows. */
-void countAlike(Plan.Scan counted, Plan.Scan same) { scans.put(same, uncorrected(counted)); }
+    void countAlike(Plan.Scan counted, Plan.Scan same) {
+        scans.put(same, uncorrected(counted));
+    }
 
     /** Takes the shared plans of a {@link Plan.With}, in order. */
     void addShared(Plan plan) {

@@ -1,11 +1,11 @@
 package io.cutline.plan.physical;
 
-import io.cutline.plan.algebra.Terms;
 import io.cutline.core.cpu.Effort;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.Op;
 import io.cutline.plan.algebra.Lists;
+import io.cutline.plan.algebra.Terms;
 import io.cutline.plan.logical.Plan;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,7 +55,9 @@ public final class OpenParameters {
     }
 
     /** Whether the parameters alone may make it false, as in {@code WHERE 0 = 1}. Its input then need not run. */
-private static boolean mayDropAll(Expr condition) { return Exprs.conjuncts(condition).stream().anyMatch(conjunct -> areIn(conjunct) && Terms.isConstant(conjunct)); }
+    private static boolean mayDropAll(Expr condition) {
+        return Exprs.conjuncts(condition).stream().anyMatch(conjunct -> areIn(conjunct) && Terms.isConstant(conjunct));
+    }
 
     /** A task of a divided join fills in its scans itself, and has the parameters but another clock. */
     private static boolean readsClock(Expr filter) {

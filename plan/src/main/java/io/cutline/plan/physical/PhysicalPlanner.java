@@ -1,18 +1,18 @@
 package io.cutline.plan.physical;
 
-import io.cutline.core.expr.Exprs;
-import io.cutline.plan.rewrite.OuterJoinTotals;
-import io.cutline.plan.rewrite.PivotTotals;
-import io.cutline.core.expr.Op;
 import io.cutline.core.data.Batch;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.AggregateCall;
 import io.cutline.core.expr.Expr;
+import io.cutline.core.expr.Exprs;
+import io.cutline.core.expr.Op;
 import io.cutline.core.expr.SortKey;
 import io.cutline.core.expr.WindowCall;
 import io.cutline.plan.algebra.Lists;
 import io.cutline.plan.logical.Plan;
+import io.cutline.plan.rewrite.OuterJoinTotals;
+import io.cutline.plan.rewrite.PivotTotals;
 import io.cutline.shard.ScanSpec;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -69,8 +69,8 @@ public final class PhysicalPlanner {
     private final boolean countsOnNumbers;
     private final List<Integer> needingNumbers = new ArrayList<>();
 
-/** Whether it is planning the terms of {@link OuterJoinTotals}, whose large tables pay only as numbers. */
-private boolean inTerms;
+    /** Whether it is planning several joins in the place of one, whose large tables then pay only as numbers. */
+    private boolean inTerms;
 
     PhysicalPlanner(
             Binding binding, Counts counts, Estimates estimates, boolean alwaysFilter, boolean countsOnNumbers) {
@@ -136,28 +136,37 @@ private boolean inTerms;
     }
 
     private Pipeline filter(Plan.Filter filter, List<DynamicFilter> dynamicFilters) {
- Expr condition = binding.bind(filter.condition());
- if (isNeverTrue(condition)) { return noRows(filter); }
- Pipeline input = pipeline(filter.input(), dynamicFilters);
- return condition.equals(Expr.TRUE) ? input : input.then(new Step.Filter(condition));
-}
+        Expr condition = binding.bind(filter.condition());
+        if (isNeverTrue(condition)) {
+            return noRows(filter);
+        }
+        Pipeline input = pipeline(filter.input(), dynamicFilters);
+        return condition.equals(Expr.TRUE) ? input : input.then(new Step.Filter(condition));
+    }
 
-/** As a tool's {@code WHERE 0 = 1} is, or the search for a NULL that a NOT IN makes among keys that are not. */
-private static boolean isNeverTrue(Expr condition) {
- List<Expr> conjuncts = Exprs.conjuncts(condition);
- return conjuncts.stream().anyMatch(conjunct -> switch (conjunct) {
-  case Expr.Literal constant -> !constant.equals(Expr.TRUE);
-  case Expr.Call test -> test.op() == Op.IS_NULL && test.arg(0) instanceof Expr.Ref && conjuncts.contains(new Expr.Call(Op.IS_NOT_NULL, Type.BOOLEAN, test.args()));
-  default -> false;
- });
-}
+    /** As a tool's {@code WHERE 0 = 1} is, or the search for a NULL that a NOT IN makes among keys that are not. */
+    private static boolean isNeverTrue(Expr condition) {
+        List<Expr> conjuncts = Exprs.conjuncts(condition);
+        return conjuncts.stream().anyMatch(conjunct -> switch (conjunct) {
+            case Expr.Literal constant -> !constant.equals(Expr.TRUE);
+            case Expr.Call test ->
+                test.op() == Op.IS_NULL
+                        && test.arg(0) instanceof Expr.Ref
+                        && conjuncts.contains(new Expr.Call(Op.IS_NOT_NULL, Type.BOOLEAN, test.args()));
+            default -> false;
+        });
+    }
 
-private static Pipeline noRows(Plan plan) { return new Pipeline(new Pipeline.Values(Batch.concat(plan.types(), List.of()))); }
+    private static Pipeline noRows(Plan plan) {
+        return new Pipeline(new Pipeline.Values(Batch.concat(plan.types(), List.of())));
+    }
 
-private static Pipeline unlessEmpty(Pipeline read, Plan.Scan scan) { return isNeverTrue(((Pipeline.Scan) read.source()).spec().filter()) ? noRows(scan) : read; }
+    private static Pipeline unlessEmpty(Pipeline read, Plan.Scan scan) {
+        return isNeverTrue(((Pipeline.Scan) read.source()).spec().filter()) ? noRows(scan) : read;
+    }
 
-/** Its source is always a scan. */
-Pipeline scan(Plan.Scan scan, List<DynamicFilter> dynamicFilters) {
+    /** Its source is always a scan. */
+    Pipeline scan(Plan.Scan scan, List<DynamicFilter> dynamicFilters) {
         List<KeyFilter> keys = dynamicFilters.stream()
                 .map(dynamicFilter -> new KeyFilter(
                         scan.output().get(dynamicFilter.column()), dynamicFilter.table(), dynamicFilter.key()))
@@ -197,7 +206,7 @@ Pipeline scan(Plan.Scan scan, List<DynamicFilter> dynamicFilters) {
         if (leftDrives == sides.leftBuilds()) {
             bases.put(table, sides.basis());
         }
-        if (lookup != byKeys || (inTerms && !leftDrives && !probe.keepsUnmatchedInput() && tableRows >= Costs.LOOKED_UP_KEYS)) {
+        if (lookup != byKeys || (inTerms && !probe.keepsUnmatchedInput() && tableRows >= Costs.LOOKED_UP_KEYS)) {
             needingNumbers.add(table);
         }
         if (looksUpLeft || looksUpRight) {
@@ -254,15 +263,19 @@ Pipeline scan(Plan.Scan scan, List<DynamicFilter> dynamicFilters) {
     boolean getsItsNumbers(PhysicalPlan plan) {
         return needingNumbers.stream()
                 .allMatch(table -> Stream.concat(
-                                Stream.of(plan.answer()), plan.tables().stream().map(PhysicalPlan.Table::pipeline)).flatMap(PhysicalPlanner::withArms).filter(pipeline ->
+                                Stream.of(plan.answer()), plan.tables().stream().map(PhysicalPlan.Table::pipeline))
+                        .flatMap(PhysicalPlanner::withArms)
+                        .filter(pipeline ->
                                 StageSplit.tablesOf(pipeline.steps()).contains(table))
                         .flatMap(pipeline -> NumberedJoin.of(plan, pipeline, counts).stream())
                         .anyMatch(join -> join.numbers(table)));
     }
 
     private static Stream<Pipeline> withArms(Pipeline pipeline) {
- return pipeline.source() instanceof Pipeline.Union union ? Stream.concat(Stream.of(pipeline), union.inputs().stream().flatMap(PhysicalPlanner::withArms)) : Stream.of(pipeline);
-}
+        return pipeline.source() instanceof Pipeline.Union union
+                ? Stream.concat(Stream.of(pipeline), union.inputs().stream().flatMap(PhysicalPlanner::withArms))
+                : Stream.of(pipeline);
+    }
 
     /** Whether the older filter has gone into the build side's own key, whose values then say all that it does. */
     private boolean replaces(DynamicFilter added, DynamicFilter older, List<DynamicFilter> onBuild) {
@@ -297,29 +310,39 @@ Pipeline scan(Plan.Scan scan, List<DynamicFilter> dynamicFilters) {
     }
 
     /** Keys that would filter its input stand for columns that a rewrite moves, and leave it few rows anyway. */
-private Pipeline aggregate(Plan.Aggregate aggregate, List<DynamicFilter> dynamicFilters) {
- if (!dynamicFilters.isEmpty()) { return aggregateAsItIs(aggregate, dynamicFilters); }
- return PivotTotals.of(aggregate, estimates::values).map(steps -> pipeline(steps, List.of()))
-   .or(() -> OuterJoinTotals.of(aggregate, this::isWorthSubtracting, estimates::countAlike).map(this::terms))
-   .orElseGet(() -> aggregateAsItIs(aggregate, dynamicFilters));
-}
+    private Pipeline aggregate(Plan.Aggregate aggregate, List<DynamicFilter> dynamicFilters) {
+        if (!dynamicFilters.isEmpty()) {
+            return aggregateAsItIs(aggregate, dynamicFilters);
+        }
+        return PivotTotals.of(aggregate, estimates::values)
+                .map(steps -> pipeline(steps, List.of()))
+                .or(() -> OuterJoinTotals.of(aggregate, this::isWorthSubtracting, estimates::countAlike)
+                        .map(this::terms))
+                .orElseGet(() -> aggregateAsItIs(aggregate, dynamicFilters));
+    }
 
-/** If the left side has the fewer rows, it is the table, and its keys find their partners. */
-private boolean isWorthSubtracting(Plan.Join join) {
- if (!countsOnNumbers || join.keys().getFirst().nullsMatch()) { return false; }
- JoinOrderPlanner.Sides sides = order.sides(join, List.of(), List.of());
- return !sides.leftBuilds() && (counts.isForced() || (sides.left().rows() >= Costs.SUBTRACTED_ROWS && sides.right().documents() >= Costs.LOOKED_UP_KEYS && sides.left().documents() > sides.right().documents()));
-}
+    /** If the left side has the fewer rows, it is the table, and its keys find their partners. */
+    private boolean isWorthSubtracting(Plan.Join join) {
+        if (!countsOnNumbers || join.keys().getFirst().nullsMatch()) {
+            return false;
+        }
+        JoinOrderPlanner.Sides sides = order.sides(join, List.of(), List.of());
+        return !sides.leftBuilds()
+                && (counts.isForced()
+                        || (sides.left().rows() >= Costs.SUBTRACTED_ROWS
+                                && sides.right().documents() >= Costs.LOOKED_UP_KEYS
+                                && sides.left().documents() > sides.right().documents()));
+    }
 
-private Pipeline terms(Plan totals) {
- boolean before = inTerms;
- inTerms = true;
- Pipeline planned = pipeline(totals, List.of());
- inTerms = before;
- return planned;
-}
+    private Pipeline terms(Plan totals) {
+        boolean before = inTerms;
+        inTerms = true;
+        Pipeline planned = pipeline(totals, List.of());
+        inTerms = before;
+        return planned;
+    }
 
-private Pipeline aggregateAsItIs(Plan.Aggregate aggregate, List<DynamicFilter> dynamicFilters) {
+    private Pipeline aggregateAsItIs(Plan.Aggregate aggregate, List<DynamicFilter> dynamicFilters) {
         var whole = new Step.Aggregate(
                 Step.Aggregate.Phase.WHOLE, aggregate.input().types(), aggregate.groupBy(), aggregate.calls());
         if (aggregate.groupBy().isEmpty()
@@ -335,13 +358,31 @@ private Pipeline aggregateAsItIs(Plan.Aggregate aggregate, List<DynamicFilter> d
                     : new Pipeline(new Pipeline.Union(firsts), List.of(whole));
         }
         if (aggregate.calls().stream().anyMatch(AggregateCall::distinct)) {
-            Plan read = aggregate.input() instanceof Plan.Project project ? project.input() : aggregate.input();
+            Plan read = belowProjection(aggregate.input());
+            boolean isNumbered = countsOnNumbers && read instanceof Plan.Join join && isOfTwoScans(join);
             return DistinctAggregate.plan(
                     whole,
-                    () -> pipeline(aggregate.input(), dynamicFilters),
-                    read instanceof Plan.Scan && dynamicFilters.isEmpty());
+                    several -> several && isNumbered
+                            ? terms(aggregate.input())
+                            : pipeline(aggregate.input(), dynamicFilters),
+                    (read instanceof Plan.Scan || isNumbered) && dynamicFilters.isEmpty());
         }
         return pipeline(aggregate.input(), dynamicFilters).then(whole);
+    }
+
+    private static Plan belowProjection(Plan plan) {
+        return plan instanceof Plan.Project project ? project.input() : plan;
+    }
+
+    /** Whether it is a join that can go by numbers, and whose smaller index is the table. */
+    private boolean isOfTwoScans(Plan.Join join) {
+        if (join.kind() != Plan.Join.Kind.INNER
+                || join.keys().size() != 1
+                || !(join.left() instanceof Plan.Scan && join.right() instanceof Plan.Scan)) {
+            return false;
+        }
+        JoinOrderPlanner.Sides sides = order.sides(join, List.of(), List.of());
+        return sides.leftBuilds() == (sides.left().documents() < sides.right().documents());
     }
 
     private static boolean isWholeIndex(Plan plan) {

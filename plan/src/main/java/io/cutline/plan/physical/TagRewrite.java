@@ -3,8 +3,10 @@ package io.cutline.plan.physical;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Exprs;
+import io.cutline.core.expr.Op;
 import io.cutline.plan.algebra.Lists;
 import io.cutline.plan.logical.Plan;
+import io.cutline.shard.ScanSpec;
 import io.cutline.shard.join.IndexJoin;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -56,9 +58,34 @@ final class TagRewrite {
     }
 
     private Pipeline.Scan without(List<NumberedSide> sides) {
-        return scan.withKeys(Lists.filter(
+        Pipeline.Scan rest = scan;
+        for (NumberedSide side : sides) {
+            rest = side.match() == IndexJoin.Match.KEEP_UNMATCHED ? rest : withNullKeys(rest, side.column());
+        }
+        return rest.withKeys(Lists.filter(
                 scan.keys(),
                 key -> sides.stream().noneMatch(side -> side.table() == key.table() || side.column() == key.column())));
+    }
+
+    /** A NULL key meets no number anyway. To test for it, as NOT IN does, would need the keys themselves. */
+    private static Pipeline.Scan withNullKeys(Pipeline.Scan scan, int key) {
+        ScanSpec spec = scan.spec();
+        Expr test = Exprs.call(
+                Op.IS_NOT_NULL,
+                Type.BOOLEAN,
+                new Expr.Ref(key, spec.columns().get(key).type()));
+        List<Expr> conjuncts = Exprs.conjuncts(spec.filter());
+        // It may be what keeps another condition from failing.
+        if (!conjuncts.contains(test) || Exprs.canFail(spec.filter())) {
+            return scan;
+        }
+        Expr filter = Exprs.and(Lists.filter(conjuncts, conjunct -> !conjunct.equals(test)));
+        return new Pipeline.Scan(
+                scan.index(),
+                new ScanSpec(spec.columns(), filter, spec.terms(), spec.bloomPredicates(), spec.output()),
+                scan.keys(),
+                scan.estimate(),
+                scan.extent());
     }
 
     private List<Step> fused(List<Step> some) {
@@ -270,7 +297,10 @@ final class TagRewrite {
                 match,
                 byPlace,
                 candidate.key(),
-                candidate.origin().giving(output),
+                (isRead || match == IndexJoin.Match.MEMBER_ONCE
+                                ? candidate.origin()
+                                : withNullKeys(candidate.origin(), key))
+                        .giving(output),
                 spelled,
                 isRead ? fused(filling.steps) : List.of(),
                 types,

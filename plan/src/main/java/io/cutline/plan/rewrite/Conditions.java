@@ -32,21 +32,39 @@ final class Conditions {
     }
 
     /** {@code a = b OR (a IS NULL AND b IS NULL)} is true exactly where {@code a IS NOT DISTINCT FROM b} is, which is a key. */
-private static Optional<Expr> asNullSafe(Expr one, Expr other) {
- if (!(one instanceof Expr.Call(Op op, Type _, List<Expr> sides)) || op != Op.EQ || Terms.isFragile(one)) { return Optional.empty(); }
- Set<Expr> bothNull = new HashSet<>(Lists.map(sides, side -> Terms.isNull(withoutCasts(side))));
- Set<Expr> given = new HashSet<>(Lists.map(Exprs.conjuncts(other), test -> test instanceof Expr.Call call && call.op() == Op.IS_NULL ? Terms.isNull(withoutCasts(call.arg(0))) : test));
- return given.equals(bothNull) ? Optional.of(new Expr.Call(Op.NOT_DISTINCT, Type.BOOLEAN, sides)) : Optional.empty();
-}
+    private static Optional<Expr> asNullSafe(Expr one, Expr other) {
+        if (!(one instanceof Expr.Call(Op op, Type _, List<Expr> sides)) || op != Op.EQ || Terms.isFragile(one)) {
+            return Optional.empty();
+        }
+        Set<Expr> bothNull = new HashSet<>(Lists.map(sides, side -> Terms.isNull(withoutCasts(side))));
+        Set<Expr> given = new HashSet<>(Lists.map(
+                Exprs.conjuncts(other),
+                test -> test instanceof Expr.Call call && call.op() == Op.IS_NULL
+                        ? Terms.isNull(withoutCasts(call.arg(0)))
+                        : test));
+        return given.equals(bothNull)
+                ? Optional.of(new Expr.Call(Op.NOT_DISTINCT, Type.BOOLEAN, sides))
+                : Optional.empty();
+    }
 
-/** Those between numbers, which give NULL for NULL alone. */
-private static Expr withoutCasts(Expr value) {
- return value instanceof Expr.Call call && call.op() == Op.CAST && call.type().isNumber() && call.arg(0).type().isNumber() ? withoutCasts(call.arg(0)) : Exprs.withoutWidening(value);
-}
+    /** Those between numbers, which give NULL for NULL alone. */
+    private static Expr withoutCasts(Expr value) {
+        return value instanceof Expr.Call call
+                        && call.op() == Op.CAST
+                        && call.type().isNumber()
+                        && call.arg(0).type().isNumber()
+                ? withoutCasts(call.arg(0))
+                : Exprs.withoutWidening(value);
+    }
 
-private static Expr factored(List<Expr> alternatives) {
- Optional<Expr> nullSafe = alternatives.size() != 2 ? Optional.empty() : asNullSafe(alternatives.getFirst(), alternatives.getLast()).or(() -> asNullSafe(alternatives.getLast(), alternatives.getFirst()));
- if (nullSafe.isPresent()) { return nullSafe.get(); }
+    private static Expr factored(List<Expr> alternatives) {
+        Optional<Expr> nullSafe = alternatives.size() != 2
+                ? Optional.empty()
+                : asNullSafe(alternatives.getFirst(), alternatives.getLast())
+                        .or(() -> asNullSafe(alternatives.getLast(), alternatives.getFirst()));
+        if (nullSafe.isPresent()) {
+            return nullSafe.get();
+        }
         Set<Expr> common = new LinkedHashSet<>(Exprs.conjuncts(alternatives.getFirst()));
         common.removeIf(Terms::isFragile);
         for (int i = 1; i < alternatives.size() && !common.isEmpty(); i++) {

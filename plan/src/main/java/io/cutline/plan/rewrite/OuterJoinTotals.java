@@ -1,6 +1,5 @@
 package io.cutline.plan.rewrite;
 
-import java.util.function.BiConsumer;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.AggregateCall;
 import io.cutline.core.expr.Expr;
@@ -16,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
@@ -75,16 +75,20 @@ public final class OuterJoinTotals {
     /**
      * A plan that gives the aggregate's rows, and no longer has the topmost of its outer joins that pays. Empty if there is none, or if a
      * call cannot be made of terms.
- *
- * @param copied is told each scan, and then one of the new plan that has the same rows
- */
-    public static Optional<Plan> of(Plan.Aggregate aggregate, Predicate<Plan.Join> pays, BiConsumer<Plan.Scan, Plan.Scan> copied) { List<Type> types = aggregate.input().types();
+     *
+     * @param copied is told each scan, and then one of the new plan that has the same rows
+     */
+    public static Optional<Plan> of(
+            Plan.Aggregate aggregate, Predicate<Plan.Join> pays, BiConsumer<Plan.Scan, Plan.Scan> copied) {
+        List<Type> types = aggregate.input().types();
         // A row that is taken away again must not be the one that spells its group.
-        boolean spelled =
-                aggregate.groupBy().stream().anyMatch(column -> types.get(column).hasSpellings());
+        boolean spelled = aggregate.groupBy().stream()
+                .anyMatch(column -> types.get(column).hasSpellings());
         return spelled || !isChain(aggregate.input(), MOST_JOINS)
                 ? Optional.empty()
-                : split(aggregate.input(), pays).flatMap(terms -> new OuterJoinTotals(aggregate, terms).plan()).map(new Trimmer(new HashSet<>(), copied)::trim);
+                : split(aggregate.input(), pays)
+                        .flatMap(terms -> new OuterJoinTotals(aggregate, terms).plan())
+                        .map(new Trimmer(new HashSet<>(), copied)::trim);
     }
 
     /** Whether it is a scan, and scans that are left or anti joined to it. Those give the same rows each time they are read. */
@@ -210,8 +214,8 @@ public final class OuterJoinTotals {
     private Ref addUp(AggregateCall call) {
         boolean counts = call.kind() == AggregateCall.Kind.COUNT;
         Expr ofNone = counts ? ZERO : new Expr.Literal(call.type(), null);
-        List<Total> each = Lists.map(
-                terms, term -> new Total(skips(call, term) ? Optional.empty() : Optional.of(call), ofNone));
+        List<Total> each =
+                Lists.map(terms, term -> new Total(skips(call, term) ? Optional.empty() : Optional.of(call), ofNone));
         if (!totals.contains(each)) {
             var kind = counts || !isOfOneTerm(call) ? AggregateCall.Kind.SUM : AggregateCall.Kind.ANY_VALUE;
             sums.add(new AggregateCall(
@@ -224,8 +228,7 @@ public final class OuterJoinTotals {
     /** A term does not group by what is constant in it, such as the columns of the right side that it lacks. */
     private Plan totalsOf(int position) {
         Term term = terms.get(position);
-        List<Integer> varying =
-                Lists.filter(aggregate.groupBy(), column -> !Terms.isConstant(term.values.get(column)));
+        List<Integer> varying = Lists.filter(aggregate.groupBy(), column -> !Terms.isConstant(term.values.get(column)));
         List<Expr> columns = new ArrayList<>(Lists.map(
                 aggregate.groupBy(),
                 column -> varying.contains(column)

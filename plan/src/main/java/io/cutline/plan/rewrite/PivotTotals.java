@@ -63,7 +63,9 @@ public final class PivotTotals {
      */
     public static Optional<Plan> of(Plan.Aggregate aggregate, ToDoubleBiFunction<Plan, Integer> valuesOf) {
         // Rows that are groups already, as those of its own second step are, gain nothing.
-return aggregate.calls().size() > LEAST_SAVED_CALLS && aggregate.input() instanceof Plan.Project input && !(input.input() instanceof Plan.Aggregate)
+        return aggregate.calls().size() > LEAST_SAVED_CALLS
+                        && aggregate.input() instanceof Plan.Project input
+                        && !(input.input() instanceof Plan.Aggregate)
                 ? new PivotTotals(aggregate, input, valuesOf).plan()
                 : Optional.empty();
     }
@@ -93,7 +95,8 @@ return aggregate.calls().size() > LEAST_SAVED_CALLS && aggregate.input() instanc
             Type type = cell.call.type();
             boolean counts = cell.call.kind() == Kind.COUNT;
             second.add(Exprs.call(Op.CASE, type, conditions.get(i), firstTotal(cell, keys), otherwiseOf(cell)));
-            secondCalls.add(new AggregateCall(counts ? Kind.SUM : cell.call.kind(), type, List.of(groups + i), false, -1));
+            secondCalls.add(
+                    new AggregateCall(counts ? Kind.SUM : cell.call.kind(), type, List.of(groups + i), false, -1));
             Expr result = new Ref(groups + i, type);
             results.add(counts ? Exprs.call(Op.COALESCE, type, result, new Expr.Literal(type, 0L)) : result);
         }
@@ -147,8 +150,10 @@ return aggregate.calls().size() > LEAST_SAVED_CALLS && aggregate.input() instanc
                             ? Double.POSITIVE_INFINITY
                             : valuesOf.applyAsDouble(input.input(), ref.index()));
         }
-if (!(condition instanceof Expr.Call call) || Terms.isConstant(call)) { return condition; }
-if (periodsOf(call) == 0) {
+        if (!(condition instanceof Expr.Call call) || Terms.isConstant(call)) {
+            return condition;
+        }
+        if (periodsOf(call) == 0) {
             // Only a shard can test for words.
             combinations *= call.op() == Op.MATCH || call.op() == Op.ANY_ELEMENT ? Double.POSITIVE_INFINITY : 1;
             return new Expr.Call(call.op(), call.type(), Lists.map(call.args(), this::overSelectors));

@@ -230,21 +230,38 @@ final class PredicatePushdown {
             }
         }
         Planned leftRows = left.where().apply(toLeft);
-Planned rightRows = right.where().apply(toRight);
-return filter(kind == Kind.LEFT && after.stream().anyMatch(condition -> dropsMatches(condition, rightRows, on)) ? unmatched(leftRows, rightRows, matching) : hashJoin(kind, leftRows, rightRows, matching), after); }
+        Planned rightRows = right.where().apply(toRight);
+        return filter(
+                kind == Kind.LEFT && after.stream().anyMatch(condition -> dropsMatches(condition, rightRows, on))
+                        ? unmatched(leftRows, rightRows, matching)
+                        : hashJoin(kind, leftRows, rightRows, matching),
+                after);
+    }
 
-/** Whether it asks for NULL in a column of the right side that has none in a pair, which is how an anti join is often spelled. */
-private static boolean dropsMatches(Expr condition, Planned right, List<Expr> on) {
- if (!(condition instanceof Expr.Call test && test.op() == Op.IS_NULL && test.arg(0) instanceof Ref column && right.layout().columns().contains(column))) { return false; }
- return Conditions.rejectNulls(on, Terms.variables(List.of(column))) || (right.plan() instanceof Plan.Scan scan && scan.columns().get(right.layout().position(column.index())).isId());
-}
+    /** Whether it asks for NULL in a column of the right side that has none in a pair, which is how an anti join is often spelled. */
+    private static boolean dropsMatches(Expr condition, Planned right, List<Expr> on) {
+        if (!(condition instanceof Expr.Call test
+                && test.op() == Op.IS_NULL
+                && test.arg(0) instanceof Ref column
+                && right.layout().columns().contains(column))) {
+            return false;
+        }
+        return Conditions.rejectNulls(on, Terms.variables(List.of(column)))
+                || (right.plan() instanceof Plan.Scan scan
+                        && scan.columns()
+                                .get(right.layout().position(column.index()))
+                                .isId());
+    }
 
-/** The rows of a left join that have no partner. */
-private static Planned unmatched(Planned left, Planned right, List<Expr> conditions) {
- List<Ref> kept = left.layout().columns();
- List<Ref> padded = right.layout().columns();
- return project(hashJoin(Kind.ANTI, left, right, conditions), Lists.<Expr>concat(kept, Lists.map(padded, column -> new Expr.Literal(column.type(), null))), Lists.concat(kept, padded));
-}
+    /** The rows of a left join that have no partner. */
+    private static Planned unmatched(Planned left, Planned right, List<Expr> conditions) {
+        List<Ref> kept = left.layout().columns();
+        List<Ref> padded = right.layout().columns();
+        return project(
+                hashJoin(Kind.ANTI, left, right, conditions),
+                Lists.<Expr>concat(kept, Lists.map(padded, column -> new Expr.Literal(column.type(), null))),
+                Lists.concat(kept, padded));
+    }
 
     private static Planned hashJoin(Kind kind, Planned left, Planned right, List<Expr> conditions) {
         ColumnLayout both = new ColumnLayout(

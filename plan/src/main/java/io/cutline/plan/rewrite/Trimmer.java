@@ -1,6 +1,5 @@
 package io.cutline.plan.rewrite;
 
-import java.util.function.BiConsumer;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Table;
 import io.cutline.core.data.Type;
@@ -18,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 
 /** Drops the columns that nothing reads, and the projections that only move columns. */
@@ -46,13 +46,19 @@ final class Trimmer {
     record PartColumn(int id, int column) {}
 
     private final Set<PartColumn> wantedOfShared = new HashSet<>();
-    private final Set<PartColumn> wantedOfRoutines; private final BiConsumer<Plan.Scan, Plan.Scan> copied;
+    private final Set<PartColumn> wantedOfRoutines;
+    private final BiConsumer<Plan.Scan, Plan.Scan> copied;
 
     /** @param wantedOfRoutines is added to, since routines belong to the whole statement */
-    Trimmer(Set<PartColumn> wantedOfRoutines) { this(wantedOfRoutines, (_, _) -> {}); }
+    Trimmer(Set<PartColumn> wantedOfRoutines) {
+        this(wantedOfRoutines, (_, _) -> {});
+    }
 
-/** @param copied is told each scan, and then the one that takes its place */
-Trimmer(Set<PartColumn> wantedOfRoutines, BiConsumer<Plan.Scan, Plan.Scan> copied) { this.wantedOfRoutines = wantedOfRoutines; this.copied = copied; }
+    /** @param copied is told each scan, and then the one that takes its place */
+    Trimmer(Set<PartColumn> wantedOfRoutines, BiConsumer<Plan.Scan, Plan.Scan> copied) {
+        this.wantedOfRoutines = wantedOfRoutines;
+        this.copied = copied;
+    }
 
     Plan trim(Plan plan) {
         return exactly(plan, first(plan.types().size()));
@@ -109,15 +115,18 @@ Trimmer(Set<PartColumn> wantedOfRoutines, BiConsumer<Plan.Scan, Plan.Scan> copie
         List<Integer> wanted = columns.stream().distinct().toList();
         return switch (plan) {
             case Plan.Scan scan -> {
-                List<Integer> read =
-                        plus(Lists.map(wanted, scan.output()::get), List.of(scan.filter())).stream().distinct().toList();
+                List<Integer> read = plus(Lists.map(wanted, scan.output()::get), List.of(scan.filter())).stream()
+                        .distinct()
+                        .toList();
                 Expr filter = Exprs.remap(scan.filter(), positionsOf(read)::get);
                 List<String> nesting = Column.nestingOf(scan.columns());
                 // Only a column tells a nested table from that of its documents.
                 List<Column> kept = read.isEmpty() && !nesting.isEmpty()
                         ? List.of(Table.position(nesting))
                         : Lists.map(read, scan.columns()::get);
-                var narrow = new Plan.Scan(scan.index(), kept, filter, first(wanted.size())); copied.accept(scan, narrow); yield new Trimmed(narrow, wanted);
+                var narrow = new Plan.Scan(scan.index(), kept, filter, first(wanted.size()));
+                copied.accept(scan, narrow);
+                yield new Trimmed(narrow, wanted);
             }
             case Plan.Values values ->
                 new Trimmed(
@@ -177,11 +186,13 @@ Trimmer(Set<PartColumn> wantedOfRoutines, BiConsumer<Plan.Scan, Plan.Scan> copie
 
     private Trimmed join(Plan.Join join, List<Integer> wanted) {
         int leftWidth = join.left().types().size();
-if (join.kind() == Plan.Join.Kind.LEFT && wanted.stream().allMatch(column -> column < leftWidth) && isUniqueOn(join.right(), Lists.map(join.keys(), Plan.Join.Key::right))) {
- // Each left row comes out once, whatever it meets.
- return trim(join.left(), wanted);
-}
-List<Integer> read = plus(wanted, List.of(join.residual()));
+        if (join.kind() == Plan.Join.Kind.LEFT
+                && wanted.stream().allMatch(column -> column < leftWidth)
+                && isUniqueOn(join.right(), Lists.map(join.keys(), Plan.Join.Key::right))) {
+            // Each left row comes out once, whatever it meets.
+            return trim(join.left(), wanted);
+        }
+        List<Integer> read = plus(wanted, List.of(join.residual()));
         Trimmed left = trim(
                 join.left(),
                 Lists.concat(Lists.map(join.keys(), Plan.Join.Key::left), Lists.filter(read, c -> c < leftWidth)));
@@ -202,15 +213,27 @@ List<Integer> read = plus(wanted, List.of(join.residual()));
     }
 
     /** Whether no two of a plan's rows agree in all these columns. False if in doubt. */
-private static boolean isUniqueOn(Plan plan, List<Integer> columns) {
- return switch (plan) {
-  case Plan.Scan scan -> columns.stream().anyMatch(column -> scan.columns().get(scan.output().get(column)).equals(Column.ID));
-  case Plan.Filter filter -> isUniqueOn(filter.input(), columns);
-  case Plan.Project project -> isUniqueOn(project.input(), columns.stream().map(column -> Exprs.withoutWidening(project.columns().get(column))).filter(Ref.class::isInstance).map(value -> ((Ref) value).index()).toList());
-  case Plan.Aggregate aggregate -> columns.containsAll(first(aggregate.groupBy().size()));
-  default -> false;
- };
-}
+    private static boolean isUniqueOn(Plan plan, List<Integer> columns) {
+        return switch (plan) {
+            case Plan.Scan scan ->
+                columns.stream()
+                        .anyMatch(column ->
+                                scan.columns().get(scan.output().get(column)).equals(Column.ID));
+            case Plan.Filter filter -> isUniqueOn(filter.input(), columns);
+            case Plan.Project project ->
+                isUniqueOn(
+                        project.input(),
+                        columns.stream()
+                                .map(column ->
+                                        Exprs.withoutWidening(project.columns().get(column)))
+                                .filter(Ref.class::isInstance)
+                                .map(value -> ((Ref) value).index())
+                                .toList());
+            case Plan.Aggregate aggregate ->
+                columns.containsAll(first(aggregate.groupBy().size()));
+            default -> false;
+        };
+    }
 
     private Trimmed aggregate(Plan.Aggregate aggregate, List<Integer> wanted) {
         int groups = aggregate.groupBy().size();

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.Base64;
 import java.util.List;
+import java.util.Optional;
 import org.apache.lucene.index.BinaryDocValues;
 import org.apache.lucene.index.SegmentInfo;
 import org.apache.lucene.search.DocIdSetIterator;
@@ -214,6 +215,11 @@ final class IdColumn {
         @Override
         public BytesRef idOf(int entry) throws IOException {
             return spellings.get(entry);
+        }
+
+        @Override
+        public Optional<IdSerials> serials() {
+            return ids instanceof SerialIds serial ? Optional.of(serial.serials()) : Optional.empty();
         }
     }
 }

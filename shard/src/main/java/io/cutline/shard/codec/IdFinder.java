@@ -1,6 +1,7 @@
 package io.cutline.shard.codec;
 
 import java.io.IOException;
+import java.util.Optional;
 import org.apache.lucene.util.BytesRef;
 
 /** Goes between a segment's ids and its entries, which are its rows and then its tombstones. For one thread. */
@@ -15,4 +16,9 @@ public interface IdFinder {
 
     /** Entries must rise. Any call may overwrite it. */
     BytesRef idOf(int entry) throws IOException;
+
+    /** Empty unless the ids are kept as numbers. */
+    default Optional<IdSerials> serials() {
+        return Optional.empty();
+    }
 }

@@ -23,13 +23,26 @@ record SerialIds(byte[] prefix, int width, Numbers numbers) implements Texts {
 
     @Override
     public Reader reader() {
-        Numbers.Cursor serials = numbers.new Cursor();
+        IdSerials serials = serials();
+        return index -> serials.spell(serials.numberOf(index));
+    }
+
+    IdSerials serials() {
+        Numbers.Cursor cursor = numbers.new Cursor();
         BytesRefBuilder id = new BytesRefBuilder();
         id.append(prefix, 0, prefix.length);
-        return index -> {
-            id.setLength(prefix.length);
-            Digits.append(serials.get(index), width, id);
-            return id.get();
+        return new IdSerials() {
+            @Override
+            public long numberOf(int entry) throws IOException {
+                return cursor.get(entry);
+            }
+
+            @Override
+            public BytesRef spell(long number) {
+                id.setLength(prefix.length);
+                Digits.append(number, width, id);
+                return id.get();
+            }
         };
     }
 

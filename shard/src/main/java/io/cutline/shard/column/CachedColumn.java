@@ -10,6 +10,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.IntPredicate;
 import org.apache.lucene.index.SortedDocValues;
+import org.apache.lucene.util.IOConsumer;
 import org.apache.lucene.util.IOSupplier;
 
 /** The codes and postings of one field in one memtable or segment. Any thread may ask, and the first to ask builds. */
@@ -21,7 +22,7 @@ public final class CachedColumn {
     public static final int ROWS_PER_KEYWORD = 8;
 
     /** And about as much as building the codes of this many, since a scattered row's keyword is in a block that must be decoded. */
-    private static final int ROWS_BUILT_PER_KEYWORD = 32;
+    private static final int ROWS_BUILT_PER_READ = 32;
 
     /** Keywords that are read one by one get their codes once that would have paid within so many ticks. */
     private static final int TICKS_TO_REPAY = 3600;
@@ -43,6 +44,12 @@ public final class CachedColumn {
     private volatile Postings postings;
     private volatile KeywordHashes hashes;
     private volatile Spellings spellings;
+
+    /** The numbers of ids that are a prefix and a number. */
+    private volatile Codes serials;
+
+    /** Null unless reads of scattered rows have paid for a build. It takes a second or more, which no scan should wait for. */
+    private volatile Runnable paidBuild;
     /** The identity of the dictionary with which the source last declined to give codes. */
     private volatile Object declined;
 
@@ -82,18 +89,68 @@ public final class CachedColumn {
         if (!PartColumns.isLarge(source) || field.dictionary() == null || !source.hasManyKeywords(field.column())) {
             return codes(rows);
         }
+        if (peek(rows, field.dictionary()) != null) {
+            return codes(rows);
+        }
+        if (!hasPaid(reads)) {
+            return null;
+        } else if (cache.isAside()) {
+            return codes(rows);
+        }
+        paidBuild = () -> codes(rows);
+        return null;
+    }
+
+    /**
+     * For a segment's ids. Null until reading them one by one has cost what it does to keep their numbers.
+     *
+     * @param reads of the file, that it will take to do without
+     * @param load appends the number of every row
+     */
+    public Codes serials(int reads, IOConsumer<Codes.Builder> load) {
+        Codes known = serials;
+        if (known != null) {
+            touch();
+        } else if (PartColumns.isLarge(source) && !cache.isAside() && hasPaid(reads)) {
+            paidBuild = () -> {
+                build(BYTES_TO_BUILD_CODES, () -> buildSerials(load));
+                cache.trim();
+            };
+        }
+        return known;
+    }
+
+    private Codes buildSerials(IOConsumer<Codes.Builder> load) throws IOException {
+        Codes.Builder builder = new Codes.Builder(source.rows(), null);
+        load.accept(builder);
+        Codes packed = builder.pack();
+        keep(() -> serials = packed);
+        return packed;
+    }
+
+    /** Counts reads of scattered rows, and says whether they have come to what a build costs. The count then starts again. */
+    private boolean hasPaid(int reads) {
         if (cache.tick() - countedSinceTick > TICKS_TO_REPAY) {
             countedSinceTick = cache.tick();
             singleReads.set(0);
         }
-        if (peek(rows, field.dictionary()) != null) {
-            return codes(rows);
+        long paid = singleReads.addAndGet(reads);
+        return ROWS_BUILT_PER_READ * paid >= source.rows() && singleReads.compareAndSet(paid, 0);
+    }
+
+    boolean hasPaidBuild() {
+        return paidBuild != null;
+    }
+
+    void runPaidBuild() {
+        Runnable build = paidBuild;
+        try {
+            if (build != null) {
+                build.run();
+            }
+        } finally {
+            paidBuild = null;
         }
-        if (ROWS_BUILT_PER_KEYWORD * singleReads.addAndGet(reads) < source.rows()) {
-            return null;
-        }
-        singleReads.set(0);
-        return codes(rows);
     }
 
     /** Builds it ahead of need. */
@@ -422,6 +479,7 @@ public final class CachedColumn {
         isOffHeap = false;
         codes = null;
         hashes = null;
+        serials = null;
         postings = null;
         codesBuilder = null;
         postingsBuilder = null;
@@ -439,7 +497,10 @@ public final class CachedColumn {
         long ofCodes = codes == null ? 0 : codes.bytes() + (postings == null ? 0 : postings.bytes());
         long bytes = released
                 ? 0
-                : ofCodes + (hashes == null ? 0 : hashes.bytes()) + (spellings == null ? 0 : spellings.bytes());
+                : ofCodes
+                        + (hashes == null ? 0 : hashes.bytes())
+                        + (spellings == null ? 0 : spellings.bytes())
+                        + (serials == null ? 0 : serials.bytes());
         cache.recharge(this, chargedBytes, bytes);
         chargedBytes = bytes;
     }

@@ -56,6 +56,16 @@ public final class PartColumns {
         }
     }
 
+    /** Whether scans that read a few rows at a time have paid for arrays that are yet to be built. */
+    public boolean hasPaidBuilds() {
+        return Arrays.stream(bySlot).anyMatch(column -> column != null && column.hasPaidBuild());
+    }
+
+    /** For the background, while it holds the part open. */
+    public void runPaidBuilds() {
+        Arrays.stream(bySlot).filter(Objects::nonNull).forEach(CachedColumn::runPaidBuild);
+    }
+
     static boolean isLarge(ColumnSource source) {
         return source.isSealed() && source.rows() >= LARGE_ROWS;
     }

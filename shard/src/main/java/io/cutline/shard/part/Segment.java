@@ -9,18 +9,22 @@ import io.cutline.core.data.Utf8Text;
 import io.cutline.core.expr.value.Words;
 import io.cutline.shard.Version;
 import io.cutline.shard.codec.IdFinder;
+import io.cutline.shard.codec.IdSerials;
 import io.cutline.shard.column.CachedColumn;
 import io.cutline.shard.column.Codes;
 import io.cutline.shard.column.ColumnCache;
 import io.cutline.shard.column.RowSet;
+import io.cutline.shard.column.SharedField;
 import io.cutline.shard.shape.Shape;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.PrimitiveIterator;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntPredicate;
@@ -53,6 +57,9 @@ public final class Segment extends Part {
 
     private static final int ROWS_PER_KEYWORD_OF_MANY = 16;
     private static final int MOST_BYTES_PER_KEYWORD = 64;
+
+    /** Numbered ids that lie this close together cost one read of the file. */
+    private static final int IDS_PER_READ = 32;
 
     private final Map<String, Integer> keywordCounts = new ConcurrentHashMap<>();
     private final SegmentReader reader;
@@ -229,11 +236,12 @@ public final class Segment extends Part {
     }
 
     /** As {@link io.cutline.shard.column.RowValues#readUtf8}, for rows that rise. */
-    public void readUtf8(Column column, int[] picked, int count, Utf8Text.Builder into) throws IOException {
+    public void readUtf8(SharedField field, int[] picked, int count, Utf8Text.Builder into) throws IOException {
+        Column column = field.column();
         if (count == 0 || column.equals(Column.SOURCE) || picked[0] < rowsBefore(column)) {
             return;
         }
-        Texts values = texts(column.name());
+        Texts values = column.isId() ? idsFor(field, picked, count) : texts(column.name());
         for (int i = 0; i < count; i++) {
             BytesRef value = values.of(picked[i]);
             if (value == null) {
@@ -242,6 +250,34 @@ public final class Segment extends Part {
                 return;
             }
         }
+    }
+
+    /** The ids of these rows, in turn. Numbered ones come from the cache, once it has paid to keep their numbers there. */
+    private Texts idsFor(SharedField field, int[] picked, int count) throws IOException {
+        IdFinder ids = SegmentLayout.idsOf(reader);
+        IdSerials serials = ids.serials().orElse(null);
+        Codes cached = serials == null
+                ? null
+                : columns()
+                        .get(field)
+                        .serials(Math.min(count, (picked[count - 1] - picked[0]) / IDS_PER_READ), this::loadSerials);
+        if (cached == null) {
+            return ids::idOf;
+        }
+        long[] numbers = new long[count];
+        cached.read(picked, count, numbers, 0);
+        PrimitiveIterator.OfLong next = Arrays.stream(numbers).iterator();
+        return _ -> serials.spell(next.nextLong());
+    }
+
+    private void loadSerials(Codes.Builder into) throws IOException {
+        IdSerials serials = SegmentLayout.idsOf(reader).serials().orElseThrow();
+        loadBlocks(into, (first, count, codes) -> {
+            for (int i = 0; i < count; i++) {
+                codes[i] = serials.numberOf(first + i);
+            }
+            return 0;
+        });
     }
 
     private interface Texts {

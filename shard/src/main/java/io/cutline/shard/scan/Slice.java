@@ -72,7 +72,7 @@ public record Slice(Part part, int from, int to, long seqNo) implements RowValue
     public void readUtf8(SharedField field, int[] rows, int count, Utf8Text.Builder into) {
         try {
             if (part instanceof Segment segment && !field.isHashed()) {
-                segment.readUtf8(field.column(), rows, count, into);
+                segment.readUtf8(field, rows, count, into);
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);

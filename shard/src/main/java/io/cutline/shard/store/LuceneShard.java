@@ -9,6 +9,7 @@ import io.cutline.shard.ShardPins;
 import io.cutline.shard.ShardStore;
 import io.cutline.shard.Write;
 import io.cutline.shard.WriteResult;
+import io.cutline.shard.column.PartColumns;
 import io.cutline.shard.column.WarmSet;
 import io.cutline.shard.feed.ShardFeed;
 import io.cutline.shard.numbering.EpochFiles;
@@ -345,14 +346,21 @@ public final class LuceneShard implements Shard, LiveShard {
 
     /** Builds the columns of its large segments in the background, unless it is already at that. */
     public void warmTo(List<WarmSet.Depth> depths, boolean first) {
-        if (!depths.isEmpty() && warmQueued.compareAndSet(false, true)) {
+        if (!depths.isEmpty()) {
+            warmSegments(
+                    first,
+                    segments -> WarmSet.warm(workshop.cache(), settings.index(), segments, depths, () -> !closed));
+        }
+    }
+
+    private void warmSegments(boolean first, Consumer<List<PartColumns>> work) {
+        if (warmQueued.compareAndSet(false, true)) {
             cold = first;
             inBackground(
                     workshop.background()::warm,
                     () -> state.acquire().map(View::withoutMemtables).ifPresent(view -> {
                         try {
-                            WarmSet.warm(
-                                    workshop.cache(), settings.index(), view.segmentColumns(), depths, () -> !closed);
+                            work.accept(view.segmentColumns());
                         } finally {
                             view.release();
                         }
@@ -414,6 +422,9 @@ public final class LuceneShard implements Shard, LiveShard {
         if (now - flushDueNanos >= 0
                 || workshop.memtables().pressureOn(chargeMemtables(), 0) != MemtableMemory.Pressure.NONE) {
             queueFlush();
+        }
+        if (state.segmentColumns().stream().anyMatch(PartColumns::hasPaidBuilds)) {
+            warmSegments(false, segments -> segments.forEach(PartColumns::runPaidBuilds));
         }
         if (now - mergeDueNanos >= 0) {
             mergeDueNanos = now + LOOK_FOR_MERGES_EVERY.toNanos();

@@ -163,30 +163,46 @@ class RealSizePlansTest {
     }
 
     @ParameterizedTest
-@ValueSource(strings = {
- "SELECT s.country, count(*), sum(o.amount_cents), max(s.rating) FROM orders o LEFT JOIN suppliers s ON o.domain = s.domain WHERE" + RECENT + "GROUP BY 1",
- "SELECT o.status, avg(o.amount_cents) FROM orders o WHERE" + RECENT + "AND NOT EXISTS (SELECT FROM suppliers s WHERE s.domain = o.domain AND" + CHOSEN + ") GROUP BY 1",
- "SELECT count(*) FROM orders o LEFT JOIN suppliers s ON o.domain = s.domain WHERE s._id IS NULL AND" + RECENT
-})
-void totalsOverAnOuterJoinAreMadeOfAScanAndJoinsByNumbers(String sql) {
- assertEveryPlan(sql, 0.05, 1, (plan, counts) -> plan.answer().source() instanceof Pipeline.Union union
-   && union.inputs().stream().filter(term -> NumberedJoin.of(plan, term, counts).isPresent()).count() == plan.tables().size());
-}
+    @ValueSource(
+            strings = {
+                "SELECT s.country, count(*), sum(o.amount_cents), max(s.rating) FROM orders o LEFT JOIN suppliers s ON o.domain = s.domain WHERE"
+                        + RECENT + "GROUP BY 1",
+                "SELECT o.status, avg(o.amount_cents) FROM orders o WHERE" + RECENT
+                        + "AND NOT EXISTS (SELECT FROM suppliers s WHERE s.domain = o.domain AND" + CHOSEN
+                        + ") GROUP BY 1",
+                "SELECT count(*) FROM orders o LEFT JOIN suppliers s ON o.domain = s.domain WHERE s._id IS NULL AND"
+                        + RECENT
+            })
+    void totalsOverAnOuterJoinAreMadeOfAScanAndJoinsByNumbers(String sql) {
+        assertEveryPlan(
+                sql,
+                0.05,
+                1,
+                (plan, counts) -> plan.answer().source() instanceof Pipeline.Union union
+                        && union.inputs().stream()
+                                        .filter(term -> NumberedJoin.of(plan, term, counts)
+                                                .isPresent())
+                                        .count()
+                                == plan.tables().size());
+    }
 
-@ParameterizedTest
-@CsvSource(delimiter = '|', value = {
- "0 | SELECT * FROM (SELECT s.name" + JOIN + "ORDER BY 1 LIMIT 10) t WHERE 0 = 1",
- "0 | SELECT count(*) FROM orders WHERE domain IS NULL AND domain IS NOT NULL",
- "1 | SELECT o.status FROM orders o LEFT JOIN suppliers s ON o.domain = s._id",
- "2 | SELECT o.status FROM orders o LEFT JOIN suppliers s ON o.domain = s.domain"
-})
-void whatCannotMatterIsNotRead(int scans, String sql) {
- Coordinator counts = new Coordinator(0);
- counts.passing.put("orders", 1e-9);
- PhysicalPlan plan = counts.plan(compile(sql));
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "0 | SELECT * FROM (SELECT s.name" + JOIN + "ORDER BY 1 LIMIT 10) t WHERE 0 = 1",
+                "0 | SELECT count(*) FROM orders WHERE domain IS NULL AND domain IS NOT NULL",
+                "1 | SELECT o.status FROM orders o LEFT JOIN suppliers s ON o.domain = s._id",
+                "2 | SELECT o.status FROM orders o LEFT JOIN suppliers s ON o.domain = s.domain"
+            })
+    void whatCannotMatterIsNotRead(int scans, String sql) {
+        Coordinator counts = new Coordinator(0);
+        counts.passing.put("orders", 1e-9);
+        PhysicalPlan plan = counts.plan(compile(sql));
 
- assertThat(plan.tables().size() + (plan.answer().source() instanceof Pipeline.Scan ? 1 : 0)).isEqualTo(scans);
-}
+        assertThat(plan.tables().size() + (plan.answer().source() instanceof Pipeline.Scan ? 1 : 0))
+                .isEqualTo(scans);
+    }
 
     @Test
     void theOrdersOfOneBuyerDrive() {

@@ -1,7 +1,5 @@
 package io.cutline.core.expr.aggregate;
 
-import io.cutline.core.expr.value.AbbreviatedKeys;
-import io.cutline.core.expr.SortKey;
 import io.cutline.core.cpu.Effort;
 import io.cutline.core.data.Batch;
 import io.cutline.core.data.LongVector;
@@ -12,6 +10,8 @@ import io.cutline.core.data.Vector;
 import io.cutline.core.data.VectorBuilder;
 import io.cutline.core.expr.AggregateCall;
 import io.cutline.core.expr.RowOrder;
+import io.cutline.core.expr.SortKey;
+import io.cutline.core.expr.value.AbbreviatedKeys;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -48,17 +48,21 @@ final class ArrayAgg implements Accumulator {
     public void add(Batch input, int[] groups, int groupCount) {
         knownGroups = groupCount;
         long[] admits = call.filter() < 0 ? null : ((LongVector) input.column(call.filter())).values();
-int[] rows = new int[input.rows()];
-int[] groupOf = new int[rows.length];
-int count = 0;
-for (int row = 0; row < rows.length; row++) {
- if (groups[row] >= 0 && (admits == null || admits[row] != 0)) { rows[count] = row; groupOf[count++] = groups[row]; }
-}
-if (count > 0) {
- Batch args = new Batch(input.rows(), call.args().stream().map(input::column).toList());
- keep(args.gather(rows, count), Arrays.copyOf(groupOf, count));
-}
-}
+        int[] rows = new int[input.rows()];
+        int[] groupOf = new int[rows.length];
+        int count = 0;
+        for (int row = 0; row < rows.length; row++) {
+            if (groups[row] >= 0 && (admits == null || admits[row] != 0)) {
+                rows[count] = row;
+                groupOf[count++] = groups[row];
+            }
+        }
+        if (count > 0) {
+            Batch args = new Batch(
+                    input.rows(), call.args().stream().map(input::column).toList());
+            keep(args.gather(rows, count), Arrays.copyOf(groupOf, count));
+        }
+    }
 
     @Override
     public void merge(List<Vector> state, int[] groups, int groupCount) {
@@ -106,8 +110,11 @@ if (count > 0) {
         Arrays.setAll(builders, group -> sizes[group] == 0 ? null : new VectorBuilder(types.get(column), sizes[group]));
         for (Piece piece : pieces) {
             Vector values = piece.rows.column(column);
-if (piece.groups.length == 1) { builders[piece.group(0)].addAll(values); continue; }
-for (int row = 0; row < values.size(); row++) {
+            if (piece.groups.length == 1) {
+                builders[piece.group(0)].addAll(values);
+                continue;
+            }
+            for (int row = 0; row < values.size(); row++) {
                 builders[piece.group(row)].addFrom(values, row);
             }
         }
@@ -142,35 +149,47 @@ for (int row = 0; row < values.size(); row++) {
     /** Tied rows stay as they came, so that two calls with one order agree. */
     private static final class Ordering extends IntroSorter {
         /** Fewer rows are sooner compared than counted by their digits. */
-private static final int FEW_ROWS = 256;
+        private static final int FEW_ROWS = 256;
 
-private final List<SortKey> keys; private final RowOrder order;
+        private final List<SortKey> keys;
+        private final RowOrder order;
         private Batch rows;
         private int[] positions;
         private int pivot;
 
-        Ordering(List<SortKey> keys) { this.keys = keys; order = new RowOrder(keys);
+        Ordering(List<SortKey> keys) {
+            this.keys = keys;
+            order = new RowOrder(keys);
         }
 
         /** The positions of the rows, in order. */
         int[] of(Batch unordered) {
             rows = unordered;
             positions = IntStream.range(0, rows.rows()).toArray();
-            if (positions.length < FEW_ROWS) { sort(0, positions.length); } else { sortByAbbreviations(); }
-return positions; }
+            if (positions.length < FEW_ROWS) {
+                sort(0, positions.length);
+            } else {
+                sortByAbbreviations();
+            }
+            return positions;
+        }
 
-/** Only rows whose first keys have one abbreviation are compared, and those of plain numbers not even then. */
-private void sortByAbbreviations() {
- Vector first = rows.column(keys.getFirst().column());
- long[] abbreviations = AbbreviatedKeys.inOrder(first, keys.getFirst());
- AbbreviatedKeys.sort(abbreviations, positions, () -> Effort.spend(positions.length));
- boolean exact = keys.size() == 1 && first.type().storage() != Type.Storage.OBJECT;
- for (int from = 0, to = 1; from < positions.length; from = to++) {
-  while (to < positions.length && abbreviations[to] == abbreviations[from]) { to++; }
-  boolean mayHaveNulls = abbreviations[from] == Long.MIN_VALUE || abbreviations[from] == Long.MAX_VALUE;
-  if (to - from > 1 && (!exact || mayHaveNulls)) { sort(from, to); }
- }
-}
+        /** Only rows whose first keys have one abbreviation are compared, and those of plain numbers not even then. */
+        private void sortByAbbreviations() {
+            Vector first = rows.column(keys.getFirst().column());
+            long[] abbreviations = AbbreviatedKeys.inOrder(first, keys.getFirst());
+            AbbreviatedKeys.sort(abbreviations, positions, () -> Effort.spend(positions.length));
+            boolean exact = keys.size() == 1 && first.type().storage() != Type.Storage.OBJECT;
+            for (int from = 0, to = 1; from < positions.length; from = to++) {
+                while (to < positions.length && abbreviations[to] == abbreviations[from]) {
+                    to++;
+                }
+                boolean mayHaveNulls = abbreviations[from] == Long.MIN_VALUE || abbreviations[from] == Long.MAX_VALUE;
+                if (to - from > 1 && (!exact || mayHaveNulls)) {
+                    sort(from, to);
+                }
+            }
+        }
 
         @Override
         protected void setPivot(int i) {

@@ -1,11 +1,10 @@
 package io.cutline.core.expr.eval;
 
-import io.cutline.core.expr.Exprs;
-import java.util.function.Function;
 import io.cutline.core.data.LongVector;
 import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
 import io.cutline.core.expr.Expr;
+import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.Op;
 import io.cutline.core.expr.value.Unit;
 import io.cutline.core.expr.value.Zone;
@@ -17,6 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 
 /**
  * A function of a time that has one value throughout each local day, hour or minute, as {@code date_trunc} has. If a batch spans
@@ -48,17 +48,22 @@ record ByPeriod(Node time, Zone zone, long periodMicros, Node function) implemen
     }
 
     /**
- * A call on such a function and on constants, as in {@code extract(month FROM t) = 3}, has one value throughout each period too.
- *
- * @param compile gives the call's node for some arguments
- */
-static Optional<Node> around(Expr.Call call, List<Node> args, Function<List<Node>, Node> compile) {
- List<Node> varying = args.stream().filter(arg -> !(arg instanceof Constant)).limit(2).toList();
- // A NULL time gives NULL.
- if (varying.size() != 1 || !(varying.getFirst() instanceof ByPeriod inner) || !Exprs.isStrict(call.op())) { return Optional.empty(); }
- List<Node> overColumn = args.stream().map(arg -> arg instanceof Constant ? arg : inner.function).toList();
- return Optional.of(new ByPeriod(inner.time, inner.zone, inner.periodMicros, compile.apply(overColumn)));
-}
+     * A call on such a function and on constants, as in {@code extract(month FROM t) = 3}, has one value throughout each period too.
+     *
+     * @param compile gives the call's node for some arguments
+     */
+    static Optional<Node> around(Expr.Call call, List<Node> args, Function<List<Node>, Node> compile) {
+        List<Node> varying =
+                args.stream().filter(arg -> !(arg instanceof Constant)).limit(2).toList();
+        // A NULL time gives NULL.
+        if (varying.size() != 1 || !(varying.getFirst() instanceof ByPeriod inner) || !Exprs.isStrict(call.op())) {
+            return Optional.empty();
+        }
+        List<Node> overColumn = args.stream()
+                .map(arg -> arg instanceof Constant ? arg : inner.function)
+                .toList();
+        return Optional.of(new ByPeriod(inner.time, inner.zone, inner.periodMicros, compile.apply(overColumn)));
+    }
 
     /** 0 if it has none. */
     private static long periodOf(Expr.Call call) {

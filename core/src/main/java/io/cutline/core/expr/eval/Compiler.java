@@ -74,11 +74,11 @@ final class Compiler {
 
     private static Node compileCall(Expr.Call call, boolean byCode) {
         List<Node> args = compile(call.args(), byCode);
-return ByPeriod.around(call, args, inner -> nodeOf(call, inner)).orElseGet(() -> nodeOf(call, args));
-}
+        return ByPeriod.around(call, args, inner -> nodeOf(call, inner)).orElseGet(() -> nodeOf(call, args));
+    }
 
-private static Node nodeOf(Expr.Call call, List<Node> args) {
-return switch (call.op()) {
+    private static Node nodeOf(Expr.Call call, List<Node> args) {
+        return switch (call.op()) {
             case AND, OR -> new Connective(call.op() == Op.OR, args);
             case NOT -> new Comparison(Op.EQ, args.getFirst(), compile(Expr.FALSE));
             case EQ, NE, LT, LE, GT, GE -> new Comparison(call.op(), args.get(0), args.get(1));

@@ -1,6 +1,5 @@
 package io.cutline.core.expr.value;
 
-import io.cutline.core.data.Utf8Text;
 import io.cutline.core.cpu.Effort;
 import io.cutline.core.data.CodedText;
 import io.cutline.core.data.DoubleVector;
@@ -8,6 +7,7 @@ import io.cutline.core.data.LongVector;
 import io.cutline.core.data.ObjectVector;
 import io.cutline.core.data.SqlArray;
 import io.cutline.core.data.TextDictionary;
+import io.cutline.core.data.Utf8Text;
 import io.cutline.core.data.Vector;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -102,10 +102,11 @@ public final class SeededHash {
                 earlier[row] = then(earlier[row], code == TextDictionary.NONE ? NULL : dictionary.seededHash(code));
             }
         } else if (ObjectVector.utf8Of(next) instanceof Utf8Text text) {
- for (int row = 0; row < earlier.length; row++) {
-  earlier[row] = then(earlier[row], text.isNull(row) ? NULL : of(text.bytes(), text.start(row), text.start(row + 1)));
- }
-} else if (next instanceof LongVector(var _, long[] values, boolean[] nulls) && nulls == null) {
+            for (int row = 0; row < earlier.length; row++) {
+                earlier[row] = then(
+                        earlier[row], text.isNull(row) ? NULL : of(text.bytes(), text.start(row), text.start(row + 1)));
+            }
+        } else if (next instanceof LongVector(var _, long[] values, boolean[] nulls) && nulls == null) {
             for (int row = 0; row < earlier.length; row++) {
                 earlier[row] = then(earlier[row], of(values[row]));
             }
