@@ -52,7 +52,8 @@ final class Repeats {
     private static void markChanges(Vector column, int rows, int[] changed) {
         switch (column) {
             case ObjectVector _
-            when ObjectVector.utf8Of(column) instanceof Utf8Text text -> {
+            when ObjectVector.utf8Of(column) != null -> {
+                Utf8Text text = ObjectVector.utf8Of(column);
                 for (int row = 1; row < rows; row++) {
                     changed[row] |= text.same(row, row - 1) ? 0 : 1;
                 }

@@ -101,7 +101,8 @@ public final class SeededHash {
                 int code = codes[row];
                 earlier[row] = then(earlier[row], code == TextDictionary.NONE ? NULL : dictionary.seededHash(code));
             }
-        } else if (ObjectVector.utf8Of(next) instanceof Utf8Text text) {
+        } else if (ObjectVector.utf8Of(next) != null) {
+            Utf8Text text = ObjectVector.utf8Of(next);
             for (int row = 0; row < earlier.length; row++) {
                 earlier[row] = then(
                         earlier[row], text.isNull(row) ? NULL : of(text.bytes(), text.start(row), text.start(row + 1)));
