@@ -90,7 +90,12 @@ record Members(Batch values, List<NumberSet> sets, int[] codeBases, Optional<Cla
         return new Members(values.gather(rows, known.size()), recoded, new int[sets.size()]);
     }
 
-    /** Of classes it is an estimate, which is 0 only if they have no member. */
+    /** Whether its size is exact. */
+    boolean isCounted() {
+        return classes.isEmpty() || classes.get().counted();
+    }
+
+    /** An estimate is 0 only if there is no member. */
     int size() {
         return classes.isPresent()
                 ? classes.get().expectedSize()

@@ -115,7 +115,7 @@ final class NumberedJoinRun {
     }
 
     private void report(NumberedSide side, Members members, PipelineRunner.Observer to) {
-        if (members.classes().isEmpty() && tableOf(side).steps().stream().allMatch(Step.Project.class::isInstance)) {
+        if (members.isCounted() && tableOf(side).steps().stream().allMatch(Step.Project.class::isInstance)) {
             to.observe(side.table(), members.size(), true);
         }
     }

@@ -134,6 +134,7 @@ final class MadeUpClasses {
         long[] cut =
                 Arrays.stream(seqNos).map(last -> Math.max(0, last - writesAgo)).toArray();
         var none = new ChangedKeys(Vector.of(origin.origin.key().type(), List.of()), new int[0]);
-        return new ClassSet(new PassingClasses(axes, List.of(new PassingClasses.Box(sides))), 0, cut, cut, none, 1, 1);
+        return new ClassSet(
+                new PassingClasses(axes, List.of(new PassingClasses.Box(sides))), 0, cut, cut, none, 1, false, 1);
     }
 }

@@ -67,6 +67,7 @@ class ClassAgreementTest {
     private enum Event {
         JOINED,
         DECLINED,
+        COUNTED,
         WITH_CHANGED_KEYS,
         WORKER_AHEAD,
         WORKER_CAUGHT_UP,
@@ -274,6 +275,14 @@ class ClassAgreementTest {
                         .map(row -> member(row.getFirst(), output, row::get))
                         .collect(Collectors.toCollection(HashMultiset::create));
                 assertThat(expand(members, set, output)).as("%s", filter.expr()).isEqualTo(expected);
+                assertThat((long) set.expectedSize())
+                        .isEqualTo(
+                                set.counted()
+                                        ? origin.rowsAt(cut).stream()
+                                                .filter(filter.plain())
+                                                .count()
+                                        : 1);
+                events.add(Event.COUNTED, set.counted() ? 1 : 0);
                 note(set, caughtUp, expected);
             });
             return resolved.isPresent();

@@ -156,10 +156,9 @@ public sealed interface KeySet {
         public String describe(int maxTerms) {
             return String.format(
                     Locale.ROOT,
-                    asClasses
-                            ? "keys=%,d (estimated) as classes in %,d bytes, joined by a join index"
-                            : "keys=%,d as numbers in %,d bytes, joined by a join index",
+                    "keys=%,d as %s in %,d bytes, joined by a join index",
                     size,
+                    asClasses ? "classes" : "numbers",
                     bytes);
         }
     }

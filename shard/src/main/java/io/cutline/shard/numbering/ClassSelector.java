@@ -82,6 +82,17 @@ final class ClassSelector {
         return both;
     }
 
+    /** The first of its {@link #columns}, which the filter has. */
+    List<Column> filtered() {
+        int count = 0;
+        for (List<OnColumn> conditions : alternatives) {
+            for (OnColumn condition : conditions) {
+                count = Math.max(count, columns.indexOf(condition.column()) + 1);
+            }
+        }
+        return columns.subList(0, count);
+    }
+
     /** Those of its axes, in their order. */
     List<Column> columns() {
         return columns;
@@ -91,8 +102,10 @@ final class ClassSelector {
      * Empty if the tags would be too many, or if an epoch has been dropped.
      *
      * @param coded one for each of its columns
+     * @param census by those that are {@link #filtered}
      */
-    Optional<ClassSelection> select(RecentChanges changes, List<Coded> coded, MemoryAccount memory) {
+    Optional<ClassSelection> select(
+            RecentChanges changes, List<Coded> coded, Optional<ClassCensus> census, MemoryAccount memory) {
         List<BitSet[]> passing = passingCodes(coded, memory);
         int[][] listed = new int[columns.size()][];
         List<Axis> axes = new ArrayList<>();
@@ -113,7 +126,12 @@ final class ClassSelector {
             return Optional.empty();
         }
         return changes.changedKeys(new ClassTagger(classes, (axis, place) -> listed[axis][place]), coded, key)
-                .map(changed -> new ClassSelection(classes, changes.shardNumbers(), changes.baseSeqNos(), changed));
+                .map(changed -> new ClassSelection(
+                        classes,
+                        changes.shardNumbers(),
+                        changes.baseSeqNos(),
+                        changed,
+                        census.map(rows -> rows.rowsIn(passing))));
     }
 
     /** By alternative and axis, and null where any code passes. */

@@ -12,7 +12,7 @@ import io.cutline.core.wire.Since;
  * @param history the origin's {@code IndexInfo.epoch}, within which a sequence number means one state of a shard
  * @param baseSeqNos by shard
  * @param cutSeqNos by shard, and none below its base
- * @param expectedSize about how many members it has
+ * @param expectedSize how many members it has, if they were {@code counted}, and otherwise about how many. Rows without a key count
  * @param demand how many queries it speaks for: itself, and those by the same columns that have lately gone by numbers
  */
 @Since(9)
@@ -23,6 +23,7 @@ public record ClassSet(
         long[] cutSeqNos,
         ChangedKeys changed,
         int expectedSize,
+        boolean counted,
         int demand) {
 
     public long sizeInBytes() {

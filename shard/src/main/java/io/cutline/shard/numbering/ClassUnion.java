@@ -1,5 +1,6 @@
 package io.cutline.shard.numbering;
 
+import com.google.common.primitives.Ints;
 import io.cutline.core.data.Batch;
 import io.cutline.core.data.Type;
 import io.cutline.shard.numbering.PassingClasses.Axis;
@@ -70,7 +71,7 @@ public final class ClassUnion {
         return classes;
     }
 
-    /** The parameters are a {@link ClassSet}'s. Its tags must fit in an int. */
+    /** The parameters are a {@link ClassSet}'s. Its tags must fit in an int. The size is for a set that some node did not count. */
     public ClassSet toSet(int history, long[] cutSeqNos, int expectedSize, int demand) {
         long[] baseSeqNos = new long[cutSeqNos.length];
         BitSet shards = new BitSet();
@@ -85,7 +86,21 @@ public final class ClassUnion {
             throw new IllegalStateException(
                     "%d answers for shards %s of %d".formatted(listed, shards, cutSeqNos.length));
         }
-        return new ClassSet(classes, history, baseSeqNos, cutSeqNos, uniteChanged(), expectedSize, demand);
+        boolean counted = true;
+        long size = 0;
+        for (ClassSelection part : parts) {
+            counted &= part.size().isPresent();
+            size += part.size().orElse(0L);
+        }
+        return new ClassSet(
+                classes,
+                history,
+                baseSeqNos,
+                cutSeqNos,
+                uniteChanged(),
+                counted ? Ints.saturatedCast(size) : expectedSize,
+                counted,
+                demand);
     }
 
     private ChangedKeys uniteChanged() {

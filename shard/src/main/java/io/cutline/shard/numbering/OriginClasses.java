@@ -1,5 +1,8 @@
 package io.cutline.shard.numbering;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.MapMaker;
 import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.data.Column;
 import io.cutline.core.knob.Knob;
@@ -33,12 +36,16 @@ final class OriginClasses {
     /** So often it forgets the values that no row may have any more. */
     private static final int TICKS_BETWEEN_SWEEPS = 300;
 
+    private static final int MOST_COUNTED_FILTERS = 12;
+
     private record Field(UUID index, Column column) {}
 
     private record ChangesBy(Column key) {}
 
     private final LocalNumberings node;
     private final Map<Field, SharedValues> values = new ConcurrentHashMap<>();
+    private final Map<Numbering, Cache<List<Column>, ClassCounts>> counts =
+            new MapMaker().weakKeys().makeMap();
 
     OriginClasses(LocalNumberings node) {
         this.node = node;
@@ -60,7 +67,21 @@ final class OriginClasses {
             }
             coded.add(one.get());
         }
-        return selector.select(changes, coded, memory);
+        List<Column> filtered = selector.filtered();
+        Optional<ClassCensus> census =
+                changes.census(filtered, coded.subList(0, filtered.size()), numbering -> countsOf(numbering, filtered));
+        return selector.select(changes, coded, census, memory);
+    }
+
+    private ClassCounts countsOf(Numbering numbering, List<Column> columns) {
+        return counts.computeIfAbsent(
+                        numbering,
+                        _ -> CacheBuilder.newBuilder()
+                                .concurrencyLevel(1)
+                                .maximumSize(MOST_COUNTED_FILTERS)
+                                .build())
+                .asMap()
+                .computeIfAbsent(columns, _ -> new ClassCounts());
     }
 
     /** Null if a shard has no numbers. */

@@ -1,11 +1,13 @@
 package io.cutline.shard.numbering;
 
+import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.VectorBuilder;
 import io.cutline.shard.numbering.OrderedColumns.Ordered;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -21,12 +23,16 @@ import org.apache.lucene.util.BytesRef;
  * has to look at a shard. Thread-safe.
  */
 final class RecentChanges {
+    /** Each shard keeps a count for each class, and each cut adds those up. */
+    private static final int MOST_COUNTED_BITS = 14;
+
     /**
      * One column of the changed numbers' rows, with 0 where there is no row.
      *
      * @param size the shards had no value, at their bases or at the cut, whose code is not below this
+     * @param own the column of each shard, and {@code shared} the code here of each of its codes
      */
-    record Coded(SharedValues values, int size, int[] before, int[] after) {}
+    record Coded(SharedValues values, int size, int[] before, int[] after, Ordered[] own, int[][] shared) {}
 
     /** @param end of its numbers among those of all the shards */
     private record OfShard(Numbering numbering, Tail.Seen seen, int end) {}
@@ -41,6 +47,7 @@ final class RecentChanges {
     private final BytesRef[] keys;
 
     private final Map<Column, Optional<Coded>> columns = new ConcurrentHashMap<>();
+    private final Map<List<Column>, Optional<ClassCensus>> censuses = new ConcurrentHashMap<>();
 
     /** @param baseSeqNos one for each reader, within its epoch and no later than it */
     RecentChanges(List<NumberedReader> readers, long[] baseSeqNos) {
@@ -111,12 +118,16 @@ final class RecentChanges {
     Optional<Coded> read(SharedValues values, Function<Integer, Optional<Ordered>> ordered) {
         int[] oldCodes = new int[before.length];
         int[] newCodes = new int[before.length];
+        Ordered[] all = new Ordered[shards.size()];
+        int[][] allShared = new int[all.length][];
         for (int position = 0, change = 0; position < shards.size(); position++) {
             Ordered own = ordered.apply(position).orElse(null);
             if (own == null || own.floorSeqNo() > baseSeqNos[position]) {
                 return Optional.empty();
             }
             int[] shared = values.takeIn(own.values());
+            all[position] = own;
+            allShared[position] = shared;
             for (; change < shards.get(position).end(); change++) {
                 oldCodes[change] =
                         before[change] == Tail.NONE ? 0 : shared[own.planes().get(before[change])];
@@ -124,7 +135,37 @@ final class RecentChanges {
                         after[change] == Tail.NONE ? 0 : shared[own.planes().get(after[change])];
             }
         }
-        return Optional.of(new Coded(values, values.size(), oldCodes, newCodes));
+        return Optional.of(new Coded(values, values.size(), oldCodes, newCodes, all, allShared));
+    }
+
+    /**
+     * The rows at the cut, by some columns. Empty if their classes are too many to count.
+     *
+     * @param coded one for each of the columns
+     * @param countsOf gives what a numbering keeps by those
+     */
+    Optional<ClassCensus> census(List<Column> by, List<Coded> coded, Function<Numbering, ClassCounts> countsOf) {
+        return CpuScheduler.keepingCore(() -> censuses.computeIfAbsent(by, _ -> takeCensus(coded, countsOf)));
+    }
+
+    private Optional<ClassCensus> takeCensus(List<Coded> coded, Function<Numbering, ClassCounts> countsOf) {
+        int[] sizes = coded.stream().mapToInt(Coded::size).toArray();
+        if (Arrays.stream(sizes).map(ClassCounts::widthFor).sum() > MOST_COUNTED_BITS) {
+            return Optional.empty();
+        }
+        ClassCensus census =
+                new ClassCensus(sizes, new long[Arrays.stream(sizes).reduce(1, Math::multiplyExact)]);
+        for (int position = 0; position < shards.size(); position++) {
+            List<Ordered> own = new ArrayList<>();
+            List<int[]> shared = new ArrayList<>();
+            for (Coded column : coded) {
+                own.add(column.own()[position]);
+                shared.add(column.shared()[position]);
+            }
+            OfShard shard = shards.get(position);
+            countsOf.apply(shard.numbering()).addTo(census.rows(), census.offsetsOf(shared), own, shard.seen());
+        }
+        return Optional.of(census);
     }
 
     /**
