@@ -54,8 +54,10 @@ for n in lab.nodes:
         lab.start(n)
 lab.listening(old[0])
 if case == "paused":
-    for _ in range(5):
-        say("while the witness is paused:", lab.call(old[0], "GET", f"/t/_doc/{ids[0]}"))
+    status, reply = lab.call(old[0], "GET", f"/t/_doc/{ids[0]}")
+    say("while the witness is paused:", status, reply)
+    if status == 200 and reply["_source"]["k"] != 1:
+        end("BUG: a GET lacks an acknowledged write while its witness is silent (410)", 1)
     lab.signal(sender, "CONT")
     time.sleep(8)
 for _ in range(90):
