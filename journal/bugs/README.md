@@ -398,6 +398,7 @@ Every wait has an end, and a query keeps its cut while it waits.
 - 266: [Other clients' small writes waited with a large document, and were refused with it](266-small-writes-share-a-wide-call.md)
 - 272: [One write that failed under an alias got the rest of a large bulk refused](272-failed-alias-fails-the-rest-of-a-bulk.md)
 - 277: [A sound leader is replaced where messages queue everywhere (open)](277-takeover-by-chance.md)
+- 411: [A query waited twice for one paused node](411-query-waits-twice-for-a-paused-node.md)
 - [`backup` waited for ever for a node that hung](backup-waits-for-ever.md)
 - [Cuts age while leads are handed back](leads-handed-back.md)
 - [`load` stopped if a node died while its index opened](load-stops-as-index-opens.md)

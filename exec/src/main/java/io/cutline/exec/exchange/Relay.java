@@ -6,6 +6,7 @@ import io.cutline.core.memory.Memory;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Transport;
 import io.cutline.core.wire.Added;
+import io.cutline.core.wire.Since;
 import io.cutline.exec.task.FragmentCache;
 import io.cutline.exec.task.Packed;
 import io.cutline.exec.task.ScanReply;
@@ -28,6 +29,7 @@ public final class Relay {
     /**
      * @param shape as in {@link ExchangeManager.Job}
      * @param merge likewise. It comes apart from the fragment, which a relay need not decode
+     * @param unanswering the nodes that were asked for this range in vain. They hold some of its shards, and the query must not wait for them twice
      */
     public record Request(
             ScanRequest scan,
@@ -35,7 +37,8 @@ public final class Relay {
             UUID uuid,
             int shape,
             List<Step> merge,
-            @Added(tag = 0, skippable = true) boolean byJoinIndex) {}
+            @Added(tag = 0, skippable = true) boolean byJoinIndex,
+            @Since(9) @Added(tag = 1, skippable = true) List<String> unanswering) {}
 
     static final Rpc<Request, ScanReply> SCAN = Rpc.of("join.relay", Rpc.Lane.QUERY, Request.class, ScanReply.class);
     static final Rpc<Request, ScanReply> BULK_SCAN =
@@ -129,6 +132,7 @@ public final class Relay {
                 () -> scan.patienceMillisAfter(exchanges.scheduler.nanoTime() - startNanos));
         Memory memory = held.memory.part();
         var stage = new ScanStage(exchanges, job, local, held.fragmentHolders, Optional.of(scan));
+        stage.keepOff(request.unanswering);
         Exchange<Packed> exchange = new Exchange<>(exchanges, stage, memory);
         var page = new RelayedPage(exchange, stage, exchanges.scheduler, memory, scan.pageBytes(pageBytes));
         CompletableFuture<ScanReply> reply = page.make(request.merge, merging);

@@ -24,6 +24,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 
 /**
  * One scan, spread over the replicas of its shards. A scan of many groups is divided into ranges, and each range goes to a
@@ -55,6 +56,9 @@ final class ScanStage implements Stage<Packed> {
     /** What a request costs a small node, apart from scanning. Were that not counted, a burst would all go to whichever looked best. */
     private static final long SMALL_CALL_NANOS = Duration.ofMillis(2).toNanos();
 
+    /** What a node that has not answered the one above counts as having cost a request. It is then chosen last, for about a second. */
+    private static final long UNANSWERED_NANOS = ON_COORDINATOR.hedgeAfter().toNanos();
+
     private static final long SMALL_RELAY_NANOS = Duration.ofMillis(12).toNanos();
 
     private final ExchangeManager exchanges;
@@ -72,6 +76,9 @@ final class ScanStage implements Stage<Packed> {
 
     /** As of when the splits last got their nodes. */
     private IndexInfo index;
+
+    /** Those that the node above had asked for this range in vain. */
+    private List<String> unanswering = List.of();
 
     private Duration timeout = FIRST_TIMEOUT;
     private boolean shadowed;
@@ -110,6 +117,18 @@ final class ScanStage implements Stage<Packed> {
     /** For a relay's reply. It tells only of this scan's workers, or relays could echo an old delay to one another for ever. */
     QueueDelay queueDelay() {
         return delaysBelow.cluster(exchanges.scheduler.nanoTime());
+    }
+
+    /** For a relay, before it sends anything. */
+    void keepOff(List<String> nodes) {
+        unanswering = nodes;
+        nodes.forEach(node -> exchanges.health.peer(node).delayed(team, UNANSWERED_NANOS));
+    }
+
+    private List<String> unansweringFor(Split range) {
+        Stream<String> rivals =
+                range.attempts.stream().filter(rival -> rival.peer.isSuspect()).map(rival -> rival.node);
+        return Stream.concat(unanswering.stream(), rivals).distinct().toList();
     }
 
     boolean isOrdered() {
@@ -200,7 +219,7 @@ final class ScanStage implements Stage<Packed> {
         if (job.isLarge()) {
             fragmentHolders.add(holder);
         }
-        return new Scan(holder, splits.getFirst().nodes(), request);
+        return new Scan(holder, splits.getFirst(), request);
     }
 
     /** Before a node that is cold. */
@@ -227,10 +246,16 @@ final class ScanStage implements Stage<Packed> {
         return ordered || job.isLarge();
     }
 
-    private CompletableFuture<ScanReply> call(FragmentHolders.Holder to, ScanRequest request) {
+    private CompletableFuture<ScanReply> call(FragmentHolders.Holder to, Split first, ScanRequest request) {
         if (to.relay()) {
-            var relayed =
-                    new Relay.Request(request, index.name(), index.uuid(), job.shape(), job.merge(), job.byJoinIndex());
+            var relayed = new Relay.Request(
+                    request,
+                    index.name(),
+                    index.uuid(),
+                    job.shape(),
+                    job.merge(),
+                    job.byJoinIndex(),
+                    unansweringFor(first));
             return exchanges.transport.call(to.node(), isBulk() ? Relay.BULK_SCAN : Relay.SCAN, relayed, timeout);
         }
         return to.node().equals(exchanges.transport.self())
@@ -260,11 +285,11 @@ final class ScanStage implements Stage<Packed> {
         private final long sentNanos = exchanges.scheduler.nanoTime();
         private final CompletableFuture<ScanReply> reply;
 
-        Scan(FragmentHolders.Holder to, List<String> replicas, ScanRequest request) {
+        Scan(FragmentHolders.Holder to, Split first, ScanRequest request) {
             this.to = to;
-            this.replicas = replicas;
+            this.replicas = first.nodes();
             this.request = request;
-            reply = call(to, request);
+            reply = call(to, first, request);
         }
 
         @Override
