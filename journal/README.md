@@ -77,6 +77,7 @@ Every entry is listed below by subject, with the earlier or more basic ones firs
 - [Light joins: the fixed cost, and what happens near saturation](light-joins.md). *Partly reversed: its pacer was replaced in [scheduler](scheduler.md).*
 - [One scheduler, and admission at the door](scheduler.md)
 - [A share of the cores for each team](team-shares.md)
+- [A reload yields to dashboards](writer-shares.md)
 - [Why crowded nodes fell behind](crowded-nodes.md)
 - [Batches bounded in bytes](bounded-batches.md). *Partly reversed: its budgets got a parent in [memory-pool](memory-pool.md).*
 - [One memory pool, and idle cursors](memory-pool.md)

@@ -43,6 +43,12 @@ Answers are counted by the mean cost of their kind, so the last column can pass 
 
 **Not mended:** a thousand clients that begin an unknown heavy query in the same instant get hundreds admitted, as before. The panels are unharmed, but none of those queries ends for 25 s.
 
+## On real processes
+
+`steady_p99.py analysts`, with three nodes of one core and the clients all on three cores of a busy machine. 64 clients of another team got 76 to 87% of the idle cores, and no panel was refused.
+**But p99 rose 4.5 to 8.9 times, where it was to double at most:** from 33 to 298 ms before guesses 2 to 4 were mended, and then from 39 to 282 on the analysts' first queries and from 30 to 137 on later ones. The median went from 7 to 19 ms.
+The scheduler gives a panel its core at once, but the threads for the network, the collector and the clients wait for the system's. We did not tell those apart.
+
 ## No waiting out a fault
 
 For two minutes after a fault a query could take its cut, wait 6 s or more for its turn, and not be refused ([bug 59](bugs/59-returning-node-near-capacity.md#waiting-out-a-fault), last at 5e5e9305). That kept promise 6 for loads that the remaining nodes could not bear, by breaking promise 9, and it kept a flood beside a fault waiting too.

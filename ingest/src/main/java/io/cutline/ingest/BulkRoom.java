@@ -5,6 +5,7 @@ import io.cutline.core.CutlineException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Asks for room in each index that one bulk writes to.
@@ -27,6 +28,7 @@ public final class BulkRoom {
     private final Map<String, String> indexByName = new HashMap<>();
 
     private int allBytes;
+    private int allWrites;
 
     BulkRoom(Documents documents) {
         this.documents = documents;
@@ -36,6 +38,12 @@ public final class BulkRoom {
     public void count(String name, int bytes) {
         bytesByIndex.merge(indexByName.computeIfAbsent(name, documents::likelyTarget), bytes, Integer::sum);
         allBytes += bytes;
+        allWrites++;
+    }
+
+    /** Once all items are counted. Completes when the bulk may go on to {@link #ask}. */
+    CompletableFuture<Void> turnIn(WriterShares shares, WriteRequest request) {
+        return shares.turn(request.team(), allWrites, allBytes, bytesByIndex.keySet());
     }
 
     /** Once all items are counted. Gives a refusal if nearly all are refused. */

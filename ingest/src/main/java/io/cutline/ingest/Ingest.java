@@ -7,6 +7,7 @@ import io.cutline.metadata.MetadataView;
 import io.cutline.shard.Write;
 import io.cutline.shard.WriteResult;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -19,6 +20,7 @@ public final class Ingest {
 
     private final WriteTargets targets;
     private final Sender sender;
+    private Optional<WriterShares> shares = Optional.empty();
 
     public Ingest(MetadataView catalog, Documents documents, Admin admin, TemplateReader templates) {
         this(catalog, documents, admin, templates, (index, writes, share) -> documents.write(index, writes, share));
@@ -28,6 +30,12 @@ public final class Ingest {
     public Ingest(MetadataView catalog, Documents documents, Admin admin, TemplateReader templates, Sender sender) {
         targets = new WriteTargets(catalog, documents, admin, templates);
         this.sender = sender;
+    }
+
+    /** Has bulks wait for their turn there. Call it before any write. */
+    public Ingest sharing(WriterShares among) {
+        shares = Optional.of(among);
+        return this;
     }
 
     /** Throws if the write does not get as far as its index. */
@@ -46,12 +54,13 @@ public final class Ingest {
     }
 
     /**
-     * Begins a bulk, which may be sent in slices.
+     * Begins a bulk, which may be sent in slices, once it is its turn.
      *
      * @param room has counted all its writes
      * @param creating the names that have a write which {@link NamedWrite#createsIndex}
      */
     public BulkWrites beginBulk(WriteRequest request, BulkRoom room, Set<String> creating) {
+        shares.ifPresent(among -> room.turnIn(among, request).join());
         return new BulkWrites(senderFor(request), targets, request, room, creating);
     }
 

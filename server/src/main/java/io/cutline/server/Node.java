@@ -4,6 +4,7 @@ import io.cutline.cluster.ClusterNode;
 import io.cutline.cluster.NodeConfig;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.access.Right;
+import io.cutline.core.cpu.CoreUse;
 import io.cutline.core.memory.MemoryUse;
 import io.cutline.core.rpc.BootClock;
 import io.cutline.core.rpc.ThreadScheduler;
@@ -12,7 +13,9 @@ import io.cutline.cut.CutService;
 import io.cutline.cut.named.NamedCuts;
 import io.cutline.exec.coordinator.EngineSettings;
 import io.cutline.exec.coordinator.QueryEngine;
+import io.cutline.ingest.CoreWatch;
 import io.cutline.ingest.Ingest;
+import io.cutline.ingest.WriterShares;
 import io.cutline.joinindex.SlabJoinIndexProvider;
 import io.cutline.metadata.IndexInfo;
 import io.cutline.server.http.Authenticator;
@@ -87,6 +90,7 @@ public final class Node implements AutoCloseable {
     private final NamedCuts namedCuts;
     private final Snapshots snapshots;
     private final QueryEngine engine;
+    private final WriterShares writerShares;
     private final SqlService sessions;
     private final WarmUp warmUp;
     private final AuditLog audit;
@@ -118,6 +122,10 @@ public final class Node implements AutoCloseable {
                 cluster.shardStore(),
                 config.data().resolve("spill"),
                 cluster.snapshots().dataFolder()::makeRoom);
+        writerShares = new WriterShares(
+                queryThread,
+                new CoreWatch(cluster.transport(), queryThread, cluster.catalog(), new CoreUse(cluster.cpu())),
+                (double) NodeSetting.WRITE_SHARE.count() * cluster.cpu().cores());
         engine = new QueryEngine(host, EngineSettings.fromSystem(), cluster.memory(), cluster.cpu(), meters);
         sessions =
                 new SqlService(cluster.catalog(), cuts, engine, cluster.detours(), queryThread, InstantSource.system());
@@ -250,8 +258,8 @@ public final class Node implements AutoCloseable {
         new TemplateEndpoints(cluster.catalog(), cluster.admin()).addTo(router);
         new SnapshotEndpoints(snapshots).addTo(router);
         new AliasEndpoints(cluster.catalog(), cluster.admin(), cuts).addTo(router);
-        var ingest =
-                new Ingest(cluster.catalog(), cluster.documents(), cluster.admin(), IndexDefinition::fromTemplates);
+        var ingest = new Ingest(cluster.catalog(), cluster.documents(), cluster.admin(), IndexDefinition::fromTemplates)
+                .sharing(writerShares);
         var documents = new DocumentEndpoints(cluster.catalog(), cluster.documents(), ingest, cuts);
         documents.addTo(router);
         new SearchEndpoints(cluster.catalog(), clientSessions(directory), cluster.documents(), cluster.admin(), cuts)
@@ -282,6 +290,8 @@ public final class Node implements AutoCloseable {
                 .ifPresent(end -> Gauge.builder("cutline.certificate.expiry.timestamp.seconds", end::getEpochSecond)
                         .register(meters));
         Gauge.builder("cutline.cut.age.seconds", () -> cuts.ageMillis() / 1000).register(meters);
+        FunctionCounter.builder("cutline.bulk.yielded.seconds", writerShares, WriterShares::waitedSeconds)
+                .register(meters);
         Gauge.builder("cutline.cut.leases", cuts::leases).register(meters);
     }
 }

@@ -229,6 +229,11 @@ public final class CpuScheduler {
         return queue.usedNanos();
     }
 
+    /** The part of that which was no background work. */
+    synchronized long queryNanos() {
+        return queue.queryNanos();
+    }
+
     /** How many threads wait for a core. */
     public synchronized int runnable() {
         return queue.waiting();

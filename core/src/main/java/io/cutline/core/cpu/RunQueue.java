@@ -102,6 +102,7 @@ public final class RunQueue<T> {
     private int releasedShape = Task.NO_SHAPE;
     private long backgroundRanNanos;
     private long usedNanos;
+    private long queryNanos;
     private long releasedNanos;
     private long changedNanos;
     /** When work last came to a core that had run dry. */
@@ -189,6 +190,7 @@ public final class RunQueue<T> {
         releasedNanos = nowNanos;
         releasedShape = claim.task.shape();
         if (claim.level != BACKGROUND) {
+            queryNanos += nanos;
             claim.queue.release(claim, nanos, weightOf(claim, nowNanos));
             if (claim.queue.isIdle()) {
                 active.remove(claim.queue);
@@ -322,6 +324,11 @@ public final class RunQueue<T> {
     /** What all tasks together have been charged. */
     public long usedNanos() {
         return usedNanos;
+    }
+
+    /** The part of that which was no background work. */
+    long queryNanos() {
+        return queryNanos;
     }
 
     public int idleCores() {

@@ -47,6 +47,10 @@ public enum NodeSetting {
             Kind.BYTES,
             "100mb",
             "How much a node sends and receives each second to rebuild or move replicas. 0 is no limit."),
+    WRITE_SHARE(
+            Kind.count(0),
+            "2000",
+            "For each core and share, how many writes a second a team may send a node before its bulks yield to queries. 0 is no limit."),
     ZONE_WAIT(
             Kind.TIME,
             "6h",

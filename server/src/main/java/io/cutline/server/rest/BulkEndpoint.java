@@ -63,7 +63,8 @@ public final class BulkEndpoint {
                 "refresh",
                 WriteRequests.RESTORE_KEY,
                 RestoreClaim.EARLIER_ZONES,
-                WriteRequests.IMPORT_ROUND);
+                WriteRequests.IMPORT_ROUND,
+                WriteRequests.APPLICATION_NAME);
         writers.add(
                 "POST PUT",
                 "/{index}/_bulk",
@@ -71,7 +72,8 @@ public final class BulkEndpoint {
                 "refresh",
                 WriteRequests.RESTORE_KEY,
                 RestoreClaim.EARLIER_ZONES,
-                WriteRequests.IMPORT_ROUND);
+                WriteRequests.IMPORT_ROUND,
+                WriteRequests.APPLICATION_NAME);
     }
 
     /** @param items writes the result of each */

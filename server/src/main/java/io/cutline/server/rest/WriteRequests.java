@@ -14,6 +14,9 @@ final class WriteRequests {
     /** See {@link ImportRounds}. */
     static final String IMPORT_ROUND = "import_round";
 
+    /** Without security, it names the writer's team. */
+    static final String APPLICATION_NAME = "application_name";
+
     private WriteRequests() {}
 
     /** On the request's own thread, which knows its client. */
@@ -27,7 +30,8 @@ final class WriteRequests {
                 ClientPresence.current(),
                 request.memory()::coverWork,
                 restore,
-                Ints.saturatedCast(round));
+                Ints.saturatedCast(round),
+                request.param(APPLICATION_NAME).orElse(""));
     }
 
     static RestoreClaim restoreOf(Request request) {
