@@ -11,4 +11,7 @@ public interface AidWishes {
 
     /** A scan sums these fields over many rows of some classes, perhaps within a range of another. */
     void askSummed(Optional<SharedField> by, List<SharedField> fields);
+
+/** A scan asks of many keys only whether they have a row from some value of this field on. */
+ void askHighest(SharedField field);
 }

@@ -32,7 +32,15 @@ public record ProjectedRows(
     /** Says what a scan wants of a projection. It is called once that has the readers' writes, and again if homes have moved meanwhile. Empty declines. */
     public interface Search {
         Optional<Sought> in(Homes homes, KeyIds ids);
-    }
+
+/** For a search that needs more than the homes. */
+ default Optional<Sought> in(Scope scope) {
+ return in(scope.slabs().homes(), scope.ids());
+}
+}
+
+/** What a search may look at. */
+ public record Scope(Slabs slabs, KeyIds ids, Sight sight, Map<SharedField, Stored> columns, AidWishes wishes) {}
 
     @Override
     public void close() {

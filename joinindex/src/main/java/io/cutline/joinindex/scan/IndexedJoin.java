@@ -1,5 +1,7 @@
 package io.cutline.joinindex.scan;
 
+import io.cutline.shard.join.KeyIds;
+import io.cutline.joinindex.slab.SectionTotals;
 import io.cutline.core.data.Column;
 import io.cutline.core.expr.SortKey;
 import io.cutline.core.knob.Knob;
@@ -48,7 +50,10 @@ final class IndexedJoin implements JoinScanner {
     /** The shards' parts list the rows that pass a condition on text, if those are no more than this and one in {@link #ROWS_PER_LISTED}. */
     private static final Knob FEW_ROWS = new Knob("indexed_join.few_rows", 1 << 16, 2);
 
-    private static final int ROWS_PER_LISTED = 32;
+    /** Whether fewer have rows is soon found from their homes. */
+ private static final Knob MANY_MEMBERS = new Knob("indexed_join.many_members", 1 << 16, 1);
+
+ private static final int ROWS_PER_LISTED = 32;
     private static final int BYTES_PER_LISTED = 32;
 
     private final List<IndexJoin> joins;
@@ -139,7 +144,19 @@ final class IndexedJoin implements JoinScanner {
         LongConsumer charge = more -> reservation.cover(bytes.addAndGet(more));
         IndexJoin driving = joins.getFirst();
         List<LearntNumbers> numbers = learnt.getFirst().numbers();
-        ProjectedRows.Search search = (homes, _) -> seek(driving, learnt.getFirst(), homes, from, to, charge);
+        ProjectedRows.Search search = new ProjectedRows.Search() {
+            @Override
+            public Optional<Sought> in(Homes homes, KeyIds ids) {
+                return seek(driving, learnt.getFirst(), homes, from, to, charge);
+            }
+
+            @Override
+            public Optional<Sought> in(ProjectedRows.Scope scope) {
+                return query.amount() == SlabQuery.Amount.MEMBERS
+                        ? seekHomes(learnt.getFirst(), scope, from, to, charge)
+                        : in(scope.slabs().homes(), scope.ids());
+            }
+        };
         ProjectedRows projected = projections
                 .read(learnt.getFirst().learner(), readers, need, search)
                 .orElse(null);
@@ -176,6 +193,18 @@ final class IndexedJoin implements JoinScanner {
         }
     }
 
+    /** The members of a driving join that gives each once. Empty if they are classes, which cannot tell members apart. */
+    private Optional<Sought> seekHomes(Projections.Learnt learnt, ProjectedRows.Scope scope, int from, int to, LongConsumer charge) {
+        boolean byOneCondition = joins.size() == 1 && byParts.isEmpty() && query.residue().isEmpty() && query.conditions().size() == 1;
+        Optional<SectionTotals.Range> range = query.range(scope.columns()).filter(_ -> byOneCondition);
+        range.filter(within -> within.high() == Long.MAX_VALUE && to - from >= MANY_MEMBERS.value())
+                .ifPresent(within -> scope.wishes().askHighest(within.column().field()));
+        var verdicts = range.flatMap(within -> scope.slabs().verdicts(within, scope.sight()));
+        return learnt.choice().isPresent()
+                ? Optional.empty()
+                : Optional.of(new Sought(scope.slabs().homes(), Sought.Care.NONE, false, charge).addHomesOf(joins.getFirst(), learnt.numbers(), from, to, verdicts));
+    }
+
     /** The members of one of the joins, from one place up to another. Empty if they are classes that these homes cannot serve. */
     private Optional<Sought> seek(
             IndexJoin join, Projections.Learnt learnt, Homes homes, int from, int to, LongConsumer charge) {
@@ -185,11 +214,6 @@ final class IndexedJoin implements JoinScanner {
         Sought.Care care =
                 places ? Sought.Care.PLACES : once || join.givesPlaces() ? Sought.Care.KEYS : Sought.Care.NONE;
         Sought sought = new Sought(homes, care, !drives, charge);
-        if (join.match() == IndexJoin.Match.MEMBER_ONCE) {
-            return learnt.choice().isPresent()
-                    ? Optional.empty()
-                    : Optional.of(sought.addHomesOf(join, learnt.numbers(), from, to));
-        }
         if (learnt.choice().isEmpty()) {
             sought.addNumbers(join, learnt.numbers(), once ? 0 : from, to);
         } else if (from > 0

@@ -1,5 +1,9 @@
 package io.cutline.joinindex.scan;
 
+import io.cutline.joinindex.slab.Stored;
+import io.cutline.joinindex.slab.SectionTotals;
+import java.util.Optional;
+import java.util.Map;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Exprs;
@@ -87,4 +91,30 @@ record SlabQuery(
                 .filter(condition -> projected.columns().get(condition.field()).isText())
                 .toList();
     }
+
+/** Of its first condition, if that is one range of codes. */
+    Optional<SectionTotals.Range> range(Map<SharedField, Stored> columns) {
+        return conditions.stream()
+                .findFirst()
+                .filter(condition -> !isNegated(condition))
+                .map(condition -> rangeOf(condition, columns.get(condition.field())));
+    }
+
+    /** The codes that it passes or, if it is negated, those that it fails. Null unless they are one range. */
+    static SectionTotals.Range rangeOf(CodeCondition condition, Stored column) {
+        if (condition instanceof InRanges(var _, long[] lows, long[] highs) && lows.length == 1 && !column.isText()) {
+            return new SectionTotals.Range(column, lows[0], highs[0]);
+        }
+        if (condition instanceof InList list && list.values().size() == 1 && !column.isText()) {
+            long[] codes = list.values().in(column.dictionary()).codes();
+            return codes.length == 1 ? new SectionTotals.Range(column, codes[0], codes[0]) : null;
+        }
+        return null;
+    }
+
+    static boolean isNegated(CodeCondition condition) {
+        return condition instanceof InList list && list.negated();
+    }
+
+
 }

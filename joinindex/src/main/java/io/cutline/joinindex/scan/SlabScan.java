@@ -170,11 +170,8 @@ final class SlabScan {
 
     /** Of its first condition, if that is one range of codes. */
     Optional<SectionTotals.Range> range() {
-        return query.conditions().stream()
-                .findFirst()
-                .filter(condition -> !isNegated(condition))
-                .map(condition -> rangeOf(condition, projected.columns().get(condition.field())));
-    }
+        return query.range(projected.columns());
+}
 
     private boolean findInRun(SlabRows run, Probe.Detail detail, Matches joined) {
         Probe.Masks masks = masksDecide() ? joined.byMasks(run) : null;
@@ -241,24 +238,8 @@ final class SlabScan {
 
     /** Null if the condition must be tested row by row. */
     private static MaskTest maskTest(CodeCondition condition, SlabView slab, Stored column) {
-        SectionTotals.Range range = rangeOf(condition, column);
-        return range == null ? null : slab.between(column, range.low(), range.high(), isNegated(condition));
-    }
-
-    /** The codes that it passes or, if it is negated, those that it fails. Null unless they are one range. */
-    private static SectionTotals.Range rangeOf(CodeCondition condition, Stored column) {
-        if (condition instanceof InRanges(var _, long[] lows, long[] highs) && lows.length == 1 && !column.isText()) {
-            return new SectionTotals.Range(column, lows[0], highs[0]);
-        }
-        if (condition instanceof InList list && list.values().size() == 1 && !column.isText()) {
-            long[] codes = list.values().in(column.dictionary()).codes();
-            return codes.length == 1 ? new SectionTotals.Range(column, codes[0], codes[0]) : null;
-        }
-        return null;
-    }
-
-    private static boolean isNegated(CodeCondition condition) {
-        return condition instanceof InList list && list.negated();
+        SectionTotals.Range range = SlabQuery.rangeOf(condition, column);
+        return range == null ? null : slab.between(column, range.low(), range.high(), SlabQuery.isNegated(condition));
     }
 
     private int keepNamed(Rows source, int[] rows, int count) {

@@ -8,14 +8,15 @@ import java.util.Set;
  *
  * @param filtered the columns that get {@link Planes}
  * @param ranked those that get {@link Ceilings}. An empty one stands for the count of rows
+ * @param highest the one that gets {@link HighestValues}
  */
-public record Aids(Set<Stored> filtered, Set<Optional<Stored>> ranked, Set<Summed> summed, Set<Link> links) {
-    public static final Aids NONE = new Aids(Set.of(), Set.of(), Set.of(), Set.of());
+public record Aids(Set<Stored> filtered, Set<Optional<Stored>> ranked, Set<Summed> summed, Optional<Stored> highest, Set<Link> links) {
+    public static final Aids NONE = new Aids(Set.of(), Set.of(), Set.of(), Optional.empty(), Set.of());
 
     /** Asks for {@link RunningSums} of some columns, in the order of another or in none. */
     public record Summed(Optional<Stored> by, Set<Stored> columns) {}
 
     Aids withoutSums() {
-        return new Aids(filtered, ranked, Set.of(), links);
+        return new Aids(filtered, ranked, Set.of(), highest, links);
     }
 }

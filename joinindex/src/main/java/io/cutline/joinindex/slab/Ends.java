@@ -136,11 +136,16 @@ final class Ends {
                 all[first + ROUND]);
     }
 
-    /** Gives the row's mark, if it has one. Only for the thread that writes. */
+    /** Only for the thread that writes. */
+ boolean isMarked(int row) {
+ int word = 2 * (row >>> 6);
+ return word < words.length && (words[word] >>> row & 1) != 0;
+}
+
+/** Gives the row's mark, if it has one. Only for the thread that writes. */
     void visit(int row, Visitor visitor) {
-        int word = 2 * (row >>> 6);
-        if (word < words.length && (words[word] >>> row & 1) != 0) {
-            int first = LONGS * (int) words[word + 1];
+        if (isMarked(row)) {
+ int first = LONGS * (int) words[2 * (row >>> 6) + 1];
             while ((int) marks[first + ROW_AND_SLOT] != row) {
                 first = LONGS * (int) marks[first + EARLIER];
             }

@@ -1,5 +1,7 @@
 package io.cutline.joinindex.slab;
 
+import java.util.stream.Collectors;
+import java.util.Map;
 import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.knob.Knob;
 import io.cutline.shard.join.KeyIds;
@@ -44,6 +46,9 @@ public final class Homes {
 
     private long mostCopies;
 
+/** Empty while it follows classes. */
+ private volatile Map<LearntNumbers, Shortcuts> shortcuts = Map.of();
+
     private final StampedLock changing = new StampedLock();
 
     /** Null unless it follows some classes. */
@@ -75,7 +80,7 @@ public final class Homes {
         all.mostCopies = withCopies ? all.orderedSlots() / KEYS_PER_COPY.value() : 0;
         for (int slab = 0; slab < orderedSlabs; slab++) {
             checkpoint.run();
-            all.occupy(slab, _ -> true, all.mostCopies);
+            all.occupy(slab, _ -> true, order.classes().isPresent() ? all.mostCopies : 0);
         }
         all.follow(order, checkpoint);
         all.leastApart = all.shareApart(order);
@@ -275,7 +280,12 @@ public final class Homes {
         if (!folds && listing != null) {
             change(() -> listing = null);
         }
+        if (classes == null && lacksShortcuts(order)) {
+            shortcuts = order.numberings().stream()
+                    .collect(Collectors.toMap(numbers -> numbers, numbers -> shortcuts.containsKey(numbers) ? shortcuts.get(numbers) : Shortcuts.of(numbers, this, checkpoint)));
+        }
         if (!folds && classes != null) {
+            shortcuts = Map.of();
             Listing fresh = Listing.of(this, classes, checkpoint);
             change(() -> listing = fresh);
         }
@@ -293,7 +303,15 @@ public final class Homes {
 
     /** Whether {@link #follow} has anything to do. */
     public boolean lagsBehind(KeyOrder order) {
-        return order.classes().map(classes -> lagBehind(classes) > 0).orElse(listing != null);
+        return order.classes().map(classes -> lagBehind(classes) > 0).orElseGet(() -> listing != null || lacksShortcuts(order));
+    }
+
+    private boolean lacksShortcuts(KeyOrder order) {
+        return !shortcuts.keySet().containsAll(order.numberings());
+    }
+
+    Shortcuts shortcutsOf(LearntNumbers numbers) {
+        return shortcuts.getOrDefault(numbers, Shortcuts.NONE);
     }
 
     /** How many of a slab's slots are out of order. */
@@ -375,7 +393,7 @@ public final class Homes {
     public long heapBytes() {
         return homes.bytes()
                 + copies.ramBytesUsed()
-                + copied.bytes()
+                + copied.bytes() + shortcuts.values().stream().mapToLong(Shortcuts::bytes).sum()
                 + listing().map(Listing::bytes).orElse(0L)
                 + IntStream.range(0, slabs())
                         .mapToLong(slab -> slots(slab).bytes())

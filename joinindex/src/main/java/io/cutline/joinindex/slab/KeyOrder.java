@@ -71,18 +71,14 @@ public record KeyOrder(List<LearntNumbers> numberings, Optional<KeyClasses> clas
         void accept(int id, int ofClass);
     }
 
-    /** Without classes each key comes once, in the class 0. */
+    /** Without classes each number is a member, of the class 0, so that neighbouring numbers have neighbouring slots. */
     private void forEachMember(Runnable checkpoint, Members out, int classCount) {
         KeyClasses known = classes.orElse(null);
         BitSet seen = new BitSet();
         IntConsumer once = id -> {
             if (id != KeyIds.NONE && !seen.get(id)) {
                 seen.set(id);
-                if (known == null) {
-                    out.accept(id, 0);
-                    return;
-                }
-                int only = known.classOf(id);
+int only = known.classOf(id);
                 if (only != KeyClasses.SEVERAL) {
                     giveBelow(classCount, id, only, out);
                     return;
@@ -93,7 +89,8 @@ public record KeyOrder(List<LearntNumbers> numberings, Optional<KeyClasses> clas
             }
         };
         for (LearntNumbers numbers : numberings) {
-            paced(numbers.count(), checkpoint, number -> once.accept(numbers.id(number)));
+ IntConsumer each = known != null ? once : id -> out.accept(id, 0);
+ paced(numbers.count(), checkpoint, number -> each.accept(numbers.id(number)));
         }
         paced(known == null ? 0 : known.keys(), checkpoint, once);
     }

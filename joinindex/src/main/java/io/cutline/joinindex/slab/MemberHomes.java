@@ -17,8 +17,10 @@ public final class MemberHomes {
     private static final int PAGE_WORDS = (1 << PAGE_BITS) / Long.SIZE;
     private final Homes homes;
     private final LongConsumer charge;
-    /** For each member, its home's bit in {@link #words}. */
-    private final List<int[]> chunks = new ArrayList<>();
+    /** Null unless most members can be decided without their homes. */
+    private final HighestValues.Verdicts verdicts;
+
+    private final List<Chunk> chunks = new ArrayList<>();
 
     /** By slab, its first page, and then one past the last. Each slab's last page is for what it cannot have rows of. */
     private final int[] firstPages;
@@ -31,14 +33,25 @@ public final class MemberHomes {
 
     private int usedWords = PAGE_WORDS;
     private int[] ids = new int[Long.SIZE];
-    private int count;
+    private int[] undecided = new int[ids.length];
+ private int count;
+
+    /**
+     * Some consecutive members.
+     *
+     * @param matched a bit for each that is known to have rows
+     * @param positions of those that are undecided. Null if all are
+     * @param bits for each of those, its home's bit in {@link #words}
+     */
+    private record Chunk(int size, long[] matched, int[] positions, int[] bits) {}
 
     /** Takes consecutive members, as bits. */
     public interface Matched {
         void accept(int first, long members);
     }
 
-    MemberHomes(Homes homes, LongConsumer charge) {
+    MemberHomes(Homes homes, HighestValues.Verdicts verdicts, LongConsumer charge) {
+ this.verdicts = verdicts;
         this.homes = homes;
         this.charge = charge;
         firstPages = new int[homes.slabs() + 2];
@@ -58,6 +71,7 @@ public final class MemberHomes {
         if (count + Long.SIZE > ids.length) {
             if (ids.length < CHUNK_SIZE) {
                 ids = Arrays.copyOf(ids, 4 * ids.length);
+ undecided = new int[ids.length];
             } else {
                 lookUp();
             }
@@ -75,8 +89,9 @@ public final class MemberHomes {
     }
 
     private void lookUp() {
-        int[] found = new int[count];
-        homes.read(ids, count, found);
+        long[] matched = new long[Math.ceilDiv(count, Long.SIZE)];
+ int[] found = new int[verdicts == null ? count : verdicts.decide(ids, count, matched, undecided)];
+ homes.read(ids, found.length, found);
         int[] pages = ids;
         int none = homes.slabs();
         // Each step has a loop of its own, in which no store waits for a load.
@@ -93,8 +108,8 @@ public final class MemberHomes {
         for (int bit : found) {
             all[bit >>> 6] |= 1L << bit;
         }
-        chunks.add(found);
-        charge.accept((long) Integer.BYTES * count);
+        chunks.add(new Chunk(count, matched, verdicts == null ? null : Arrays.copyOf(undecided, found.length), found));
+ charge.accept((long) Long.BYTES * (matched.length + found.length));
         Effort.spend((long) Integer.BYTES * count);
         count = 0;
     }
@@ -137,16 +152,17 @@ public final class MemberHomes {
     /** Gives the members that have rows, counted from the first that was added. Every slab must have been noted. */
     public void forEachMatched(Matched out) {
         int first = 0;
-        for (int[] chunk : chunks) {
-            for (int from = 0; from < chunk.length; from += Long.SIZE) {
-                long members = 0;
-                for (int at = from, end = Math.min(chunk.length, from + Long.SIZE); at < end; at++) {
-                    members |= (words[chunk[at] >>> 6] >>> chunk[at] & 1) << at;
-                }
-                out.accept(first + from, members);
+        for (Chunk chunk : chunks) {
+            long[] matched = chunk.matched.clone();
+            for (int i = 0; i < chunk.bits.length; i++) {
+                int position = chunk.positions == null ? i : chunk.positions[i];
+                matched[position >>> 6] |= (words[chunk.bits[i] >>> 6] >>> chunk.bits[i] & 1) << position;
             }
-            first += chunk.length;
-            Effort.spend(chunk.length);
+            for (int word = 0; word < matched.length; word++) {
+                out.accept(first + Long.SIZE * word, matched[word]);
+            }
+            first += chunk.size;
+            Effort.spend(chunk.size);
         }
     }
 }

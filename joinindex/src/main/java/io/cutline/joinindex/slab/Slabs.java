@@ -52,7 +52,10 @@ public final class Slabs implements AutoCloseable {
     private final ColumnCache cache;
     private final AtomicReferenceArray<Slab> slabs;
 
-    private volatile int round = 1;
+    /** Null unless it is wanted, and since rows or columns were last loaded. */
+ private volatile HighestValues highest;
+
+ private volatile int round = 1;
     private volatile boolean closed;
 
     /** @param cache lends heap for sorting */
@@ -162,7 +165,10 @@ public final class Slabs implements AutoCloseable {
 
     /** A write with the number {@code at} ended the row of this key that has this name. */
     public synchronized void end(int id, long name, long at) {
-        end(homes.of(id), name, at, round);
+        if (highest != null) {
+ highest.noteEnd(id);
+}
+ end(homes.of(id), name, at, round);
         if (homes.copyOf(id) != Homes.NONE) {
             end(homes.copyOf(id), name, at, round);
         }
@@ -184,7 +190,10 @@ public final class Slabs implements AutoCloseable {
         void add(int row, int home) {
             Slab slab = slabs.get(homes.slabOf(home));
             slab.add(copiers.computeIfAbsent(slab, to -> to.copierFrom(source)), row, homes.slotOf(home));
-        }
+ if (highest != null) {
+ highest.noteRow(homes.slots(homes.slabOf(home)).id(homes.slotOf(home)), source, row);
+}
+}
 
         void publish() {
             copiers.keySet().forEach(Slab::publish);
@@ -278,7 +287,8 @@ public final class Slabs implements AutoCloseable {
 
     /** Gives a slab a new run, with the rows that have been gathered for it too. No key moves. */
     public void load(int slab, Rewrite rewrite, Loader loader) {
-        rewrite(slab, rewrite, loader, null);
+        dropHighest();
+ rewrite(slab, rewrite, loader, null);
         loader.free(slab);
     }
 
@@ -416,7 +426,8 @@ public final class Slabs implements AutoCloseable {
      * @param members more than any member's number
      */
     public synchronized Supplement startWidening(List<Stored> all, List<Stored> added, int members) {
-        written().forEach(slab -> slab.widenTail(all));
+        dropHighest();
+ written().forEach(slab -> slab.widenTail(all));
         return new Supplement(added, members, pool);
     }
 
@@ -489,8 +500,42 @@ public final class Slabs implements AutoCloseable {
         transfer.publish();
     }
 
+    private synchronized void dropHighest() {
+        highest = null;
+    }
+
+    /** The one that is wanted now, or null. One that rests on the rows of a member that has left is of no more use. */
+    private synchronized HighestValues highestFor(Aids aids) {
+        Stored column = aids.highest().orElse(null);
+        if (column == null) {
+            highest = null;
+        } else if (highest == null || !highest.column.equals(column) || !highest.members.equals(present())) {
+            List<PackedColumn> samples = written()
+                    .filter(slab -> slab.run().table().size() > 0)
+                    .map(slab -> slab.run().table().codes(column))
+                    .filter(Objects::nonNull)
+                    .toList();
+            highest = new HighestValues(column, count(), present(), samples);
+        }
+        return highest;
+    }
+
+    /** Empty unless it can tell most keys whether they have a row in this range. It is to be used during the search for a scan. */
+    public Optional<HighestValues.Verdicts> verdicts(SectionTotals.Range range, Sight sight) {
+        return Optional.ofNullable(highest).filter(own -> own.column.equals(range.column())).map(own -> own.within(range, sight));
+    }
+
+    private boolean hasHighest(Aids aids) {
+        HighestValues own = highest;
+        return own == null
+                ? aids.highest().isEmpty()
+                : aids.highest().equals(Optional.of(own.column))
+                        && own.members.equals(present())
+                        && IntStream.range(0, count()).allMatch(slab -> own.hasRead(slab, slabs.get(slab).run()));
+    }
+
     public boolean have(Aids aids) {
-        return IntStream.range(0, count())
+        return hasHighest(aids) && IntStream.range(0, count())
                 .allMatch(slab ->
                         slabs.get(slab) == null || slabs.get(slab).run().has(possible(aids, homes.cells(slab))));
     }
@@ -502,10 +547,14 @@ public final class Slabs implements AutoCloseable {
     /** Gives a slab's run these aids and no other links or sums. False if there is no room for them. */
     public boolean tryAdd(Aids aids, int slab, Runnable checkpoint) {
         Run run = slabs.get(slab).run();
-        if (run.has(possible(aids, homes.cells(slab))) || !run.memory().tryRetain()) {
+        if (!run.memory().tryRetain()) {
             return true;
         }
         try (NativeMemory _ = run.memory()) {
+            HighestValues values = highestFor(aids);
+            if (values != null && !values.hasRead(slab, run)) {
+                values.read(slab, viewOf(slab), homes.slots(slab), this, checkpoint);
+            }
             return tryAdd(aids, run, homes.cells(slab), checkpoint);
         } finally {
             if (closed) {
@@ -514,7 +563,12 @@ public final class Slabs implements AutoCloseable {
         }
     }
 
-    private boolean tryAdd(Aids aids, Run run, Optional<Cells> cells, Runnable checkpoint) {
+    /** It has every row that has been added so far. */
+ private synchronized SlabView viewOf(int slab) {
+ return slabs.get(slab).view();
+}
+
+ private boolean tryAdd(Aids aids, Run run, Optional<Cells> cells, Runnable checkpoint) {
         try {
             run.add(possible(aids, cells), cells.orElse(null), pool, checkpoint);
             return true;
@@ -527,7 +581,12 @@ public final class Slabs implements AutoCloseable {
         written().forEach(slab -> slab.run().dropSums());
     }
 
-    /** What the writes since the runs take of the heap. */
+    /** What it takes of the heap. */
+ public long heapBytes() {
+ return followedBytes() + homes.heapBytes() + Optional.ofNullable(highest).map(HighestValues::bytes).orElse(0L);
+}
+
+/** What the writes since the runs take of the heap. */
     public long followedBytes() {
         return written().mapToLong(Slab::heapBytes).sum();
     }

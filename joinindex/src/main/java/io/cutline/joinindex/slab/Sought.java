@@ -1,5 +1,6 @@
 package io.cutline.joinindex.slab;
 
+import java.util.Optional;
 import io.cutline.core.cpu.Effort;
 import io.cutline.shard.join.IndexJoin;
 import io.cutline.shard.join.KeyIds;
@@ -77,14 +78,14 @@ public final class Sought {
     }
 
     /** As {@link #addNumbers}, for a scan that asks only which members have rows. */
-    public Sought addHomesOf(IndexJoin join, List<LearntNumbers> learnt, int from, int to) {
-        memberHomes = new MemberHomes(homes, charge);
+    public Sought addHomesOf(IndexJoin join, List<LearntNumbers> learnt, int from, int to, Optional<HighestValues.Verdicts> verdicts) {
+ memberHomes = new MemberHomes(homes, verdicts.orElse(null), charge);
         forEachWord(
                 join,
                 learnt,
                 from,
                 to,
-                (idOfNumber, block, keys, _, _) -> memberHomes.add(idOfNumber, block << 6, keys));
+                (numbers, block, keys, _, _) -> memberHomes.add(numbers.ids(), block << 6, keys));
         memberHomes.seek(this);
         return finish();
     }
@@ -96,15 +97,15 @@ public final class Sought {
 
     /** Takes some members of one word of a set, with one tag by code and consecutive places. */
     private interface Words {
-        void add(int[] idOfNumber, int block, long keys, int code, int firstPlace);
-    }
+        void add(LearntNumbers numbers, int block, long keys, int code, int firstPlace);
+}
 
     private static void forEachWord(IndexJoin join, List<LearntNumbers> learnt, int from, int to, Words out) {
         int[] place = {0};
         for (int i = 0; i < join.sets().size(); i++) {
             NumberSet set = join.sets().get(i);
             int end = place[0] + set.size();
-            int[] idOfNumber = learnt.get(i).ids();
+            LearntNumbers numbers = learnt.get(i);
             int codeBase = join.codeBases()[i];
             if (Math.max(place[0], from) < Math.min(end, to)) {
                 set.forEach((block, keys, code) -> {
@@ -114,7 +115,7 @@ public final class Sought {
                             ? keys
                             : lowest(keys, to - first) & ~lowest(keys, from - first);
                     if (some != 0) {
-                        out.add(idOfNumber, block, some, codeBase + code, Math.max(first, from));
+                        out.add(numbers, block, some, codeBase + code, Math.max(first, from));
                     }
                 });
             }
@@ -133,9 +134,11 @@ public final class Sought {
 
     /** Reads sets a word at a time. Numbers that are neighbours mostly have homes that are, so their bits are only shifted. */
     private final class Opener implements Words, AddressTable.Stretches {
-        private int[] idOfNumber;
+        private LearntNumbers numbers;
+ private int[] idOfNumber;
+ private Shortcuts shortcuts;
 
-        // The words that are yet to be looked up. Their codes and first places are where those of single members would
+// The words that are yet to be looked up. Their codes and first places are where those of single members would
         // be.
         private final int[] blocks = new int[WORDS_AT_ONCE];
         private final long[] words = new long[WORDS_AT_ONCE];
@@ -143,11 +146,12 @@ public final class Sought {
         private int current;
 
         @Override
-        @SuppressWarnings("ReferenceEquality")
-        public void add(int[] ofSet, int block, long keys, int code, int firstPlace) {
-            if (count == WORDS_AT_ONCE || ofSet != idOfNumber) {
+        public void add(LearntNumbers ofSet, int block, long keys, int code, int firstPlace) {
+            if (count == WORDS_AT_ONCE || !ofSet.equals(numbers)) {
                 lookUpWords();
-                idOfNumber = ofSet;
+                numbers = ofSet;
+                idOfNumber = ofSet.ids();
+                shortcuts = homes.shortcutsOf(ofSet);
             }
             blocks[count] = block;
             words[count] = keys;
@@ -156,18 +160,41 @@ public final class Sought {
         }
 
         void lookUpWords() {
-            // Each word's first, in loops of their own where the cache misses overlap.
+            // Each word's first that has no shortcut, in loops of their own where the cache misses overlap.
+            int strays = 0;
             for (int i = 0; i < count; i++) {
-                ids[i] = idOfNumber[blocks[i] << 6 | Long.numberOfTrailingZeros(words[i])];
+                long others = words[i] & ~shortcuts.fitting(blocks[i]);
+                found[strays] = blocks[i] << 6 | (Long.numberOfTrailingZeros(others) & 63);
+                strays += (int) ((others | -others) >>> 63);
             }
-            homes.read(ids, count, found);
+            for (int i = 0; i < strays; i++) {
+                ids[i] = idOfNumber[found[i]];
+            }
+            homes.read(ids, strays, found);
             long members = 0;
             for (current = 0; current < count; current++) {
                 members += Long.bitCount(words[current]);
-                homes.read(idOfNumber, blocks[current] << 6, words[current], this);
+                lookUp(blocks[current], words[current]);
             }
             count = 0;
             spend(members);
+        }
+
+        private void lookUp(int block, long keys) {
+            long fitting = keys & shortcuts.fitting(block);
+            for (long left = keys; left != 0; ) {
+                // Where the order of members matters, those that fit and those that do not take turns.
+                long others = left & ~fitting;
+                long first = left & fitting & (care == Care.NONE ? -1 : Long.lowestOneBit(others) - 1);
+                long second = others & (Long.lowestOneBit(left & fitting & ~first) - 1);
+                if (first != 0) {
+                    accept(first, shortcuts.zeros()[block]);
+                }
+                if (second != 0) {
+                    homes.read(idOfNumber, block << 6, second, this);
+                }
+                left ^= first | second;
+            }
         }
 
         @Override

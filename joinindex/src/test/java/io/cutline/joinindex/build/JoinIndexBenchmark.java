@@ -190,7 +190,7 @@ final class JoinIndexBenchmark {
             measure("without planes or stored homes", requests);
         }
         timed("the aids", () -> {
-            for (Kind kind : List.of(Kind.TOP, Kind.SPEND)) {
+            for (Kind kind : List.of(Kind.TOP, Kind.SPEND, Kind.IDLE)) {
                 Request first = requests.stream()
                         .filter(request -> request.query().kind() == kind)
                         .findFirst()

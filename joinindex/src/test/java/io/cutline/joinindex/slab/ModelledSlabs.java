@@ -1,5 +1,6 @@
 package io.cutline.joinindex.slab;
 
+import java.util.BitSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.core.data.Column;
@@ -70,8 +71,7 @@ final class ModelledSlabs implements AutoCloseable {
             Set.of(Optional.of(amount), Optional.empty()),
             Set.of(
                     new Aids.Summed(Optional.of(time), Set.of(amount)),
-                    new Aids.Summed(Optional.empty(), Set.of(amount))),
-            Set.of());
+                    new Aids.Summed(Optional.empty(), Set.of(amount))), Optional.of(time), Set.of());
     private final int timeBits;
     private final int nullsPerThousand;
     private final List<Row> rows = new ArrayList<>();
@@ -81,7 +81,10 @@ final class ModelledSlabs implements AutoCloseable {
     /** How often running sums have spared some of a slab from being read. */
     final AtomicInteger sectionsUsed = new AtomicInteger();
 
-    volatile PlainClasses origin;
+    /** How many keys were known to have a row by their bounds alone. */
+ final AtomicInteger keysDecided = new AtomicInteger();
+
+ volatile PlainClasses origin;
     Slabs slabs;
     private volatile long followed;
     private volatile long floor;
@@ -204,7 +207,11 @@ final class ModelledSlabs implements AutoCloseable {
         slabs.merge(slab, rewrite(checkpoint));
     }
 
-    /** Merges the slabs that are due, and counts them. */
+    void aid(Runnable checkpoint) {
+ IntStream.range(0, slabs.count()).forEach(slab -> slabs.tryAdd(aids, slab, checkpoint));
+}
+
+/** Merges the slabs that are due, and counts them. */
     int tidy() {
         follow(() -> {});
         floor = followed;
@@ -256,7 +263,8 @@ final class ModelledSlabs implements AutoCloseable {
         int[] tagOfClass = random.ints(classCount, PlainClasses.NO_TAG, random.nextInt(1, MOST_TAGS + 1))
                 .toArray();
         int[][] members = classes.asOf(cut);
-        int way = random.nextInt(4);
+        checkVerdicts(sight, seqNo, random);
+ int way = random.nextInt(4);
         Optional<Slabs.Held> held = slabs.hold(homes -> way == 0
                 ? Optional.of(byKeys(homes, members, tagOfClass))
                 : Optional.of(new Sought(homes, way == 1 ? Sought.Care.KEYS : Sought.Care.NONE, false, _ -> {}))
@@ -279,6 +287,28 @@ final class ModelledSlabs implements AutoCloseable {
                                 .toList());
             }
             return true;
+        }
+    }
+
+    /** A key is decided only if plain loops agree. */
+    private void checkVerdicts(Sight sight, long seqNo, RandomGenerator random) {
+        var range = new SectionTotals.Range(time, anyTime(random), random.nextInt(4) > 0 ? Long.MAX_VALUE : anyTime(random));
+        int[] ids = IntStream.range(0, keys).toArray();
+        long[] matched = new long[Math.ceilDiv(keys, Long.SIZE)];
+        int undecided = slabs.verdicts(range, sight).map(verdicts -> verdicts.decide(ids, keys, matched, new int[keys])).orElse(keys);
+        BitSet expected = new BitSet();
+        synchronized (rows) {
+            for (Row row : rows.subList(0, (int) seqNo + 1)) {
+                Long at = row.key == KeyIds.NONE || row.endedAt <= seqNo ? null : row.values[0];
+                if (at != null && at >= range.low() && at <= range.high()) {
+                    expected.set(row.key);
+                }
+            }
+        }
+        Arrays.stream(ids, 0, undecided).forEach(expected::clear);
+        if (floor <= seqNo) {
+            assertThat(BitSet.valueOf(matched)).as("the keys with a row within %s", range).isEqualTo(expected);
+            keysDecided.addAndGet(expected.cardinality());
         }
     }
 
