@@ -1,5 +1,7 @@
 package io.cutline.shard.store;
 
+import java.util.Map;
+import io.cutline.core.knob.Tuning;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.core.data.Batch;
@@ -297,6 +299,28 @@ class JoinIndexTest {
                 node.pass(1);
                 assertThat(node.answers(withoutSources)).isTrue();
             }
+        }
+    }
+
+    @Test
+    void anIndexThatHasNoRoomForANewLayoutStillTakesANewColumn() throws IOException {
+        try (Tuning.Applied _ = Tuning.apply(Tuning.of(Map.of("homes.few_keys", 8), _ -> false));
+                JoinedShards node = new JoinedShards(root, 260_000)) {
+            node.put(0, 10_000, n -> "k" + n % (4 * JoinedShards.KEYS));
+            List<Column> columns = OneShard.COLUMNS.subList(1, 3);
+            var keys = new ScanSpec(columns.subList(0, 1), Expr.TRUE, List.of(), List.of(0));
+            node.awaitAnswer(new JoinCheck(keys, node.origin.draw(0, 1, IndexJoin.Match.PAIRS)));
+
+            // Most of its keys then lie out of the origin's order.
+            IntStream.range(JoinedShards.KEYS, 4 * JoinedShards.KEYS).forEach(n -> node.origin.add("k" + n));
+            PlainOrigin.Drawn grown = node.origin.draw(0, 1, IndexJoin.Match.PAIRS);
+            node.awaitAnswer(new JoinCheck(keys, grown));
+            JoinCheck wider = new JoinCheck(new ScanSpec(columns, Expr.TRUE, List.of(), List.of(0, 1)), grown);
+            for (int second = 0; second < 5 && !node.answers(wider); second++) {
+                node.pass(1);
+            }
+
+            assertThat(node.answers(wider)).isTrue();
         }
     }
 
