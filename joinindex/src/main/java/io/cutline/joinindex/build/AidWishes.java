@@ -12,6 +12,6 @@ public interface AidWishes {
     /** A scan sums these fields over many rows of some classes, perhaps within a range of another. */
     void askSummed(Optional<SharedField> by, List<SharedField> fields);
 
-/** A scan asks of many keys only whether they have a row from some value of this field on. */
- void askHighest(SharedField field);
+    /** A scan asks of many keys only whether they have a row from some value of this field on. */
+    void askHighest(SharedField field);
 }

@@ -33,14 +33,14 @@ public record ProjectedRows(
     public interface Search {
         Optional<Sought> in(Homes homes, KeyIds ids);
 
-/** For a search that needs more than the homes. */
- default Optional<Sought> in(Scope scope) {
- return in(scope.slabs().homes(), scope.ids());
-}
-}
+        /** For a search that needs more than the homes. */
+        default Optional<Sought> in(Scope scope) {
+            return in(scope.slabs().homes(), scope.ids());
+        }
+    }
 
-/** What a search may look at. */
- public record Scope(Slabs slabs, KeyIds ids, Sight sight, Map<SharedField, Stored> columns, AidWishes wishes) {}
+    /** What a search may look at. */
+    public record Scope(Slabs slabs, KeyIds ids, Sight sight, Map<SharedField, Stored> columns, AidWishes wishes) {}
 
     @Override
     public void close() {

@@ -145,7 +145,9 @@ final class Projection implements AutoCloseable {
             }
         }
         Sight sight = Sight.after(seqNos, passed);
-        Optional<Slabs.Held> held = read.isEmpty() ? Optional.empty() : slabs.hold(_ -> search.in(new ProjectedRows.Scope(slabs, ids(), sight, columns.get(), wanted)));
+        Optional<Slabs.Held> held = read.isEmpty()
+                ? Optional.empty()
+                : slabs.hold(_ -> search.in(new ProjectedRows.Scope(slabs, ids(), sight, columns.get(), wanted)));
         // Before the slabs were held, they may have been written without some of that.
         if (held.isPresent() && !read.stream().allMatch(member -> fitness.serves(member, sight.of(member.number)))) {
             held.get().close();
@@ -406,9 +408,7 @@ final class Projection implements AutoCloseable {
     }
 
     long heapBytes() {
-        return slabs.heapBytes()
-                + numbers.heapBytes()
-                + (slabs.homes().orderedSlabs() == 0 ? ids().heapBytes() : 0);
+        return slabs.heapBytes() + numbers.heapBytes() + (slabs.homes().orderedSlabs() == 0 ? ids().heapBytes() : 0);
     }
 
     /** Frees each slab as soon as no scan is reading it. */

@@ -50,7 +50,7 @@ final class ProjectionMaintainer {
     private static final int REWRITTEN_SHARE = 16;
     private static final int TICKS_AFTER_FAILURE = 30;
     private static final int TICKS_OF_KEPT_LAYOUT = 1800;
- private static final int TICKS_AFTER_OVERRUN = 4;
+    private static final int TICKS_AFTER_OVERRUN = 4;
     private static final int TICKS_FOR_COLLECTOR = 15;
     private static final int QUIET_BUILD_TICKS = 5;
 
@@ -75,8 +75,8 @@ final class ProjectionMaintainer {
     private volatile Projection projection;
     private volatile String problem;
 
-/** Until then its rows are not laid out afresh, since there was no room for them twice. */
- private volatile long layoutKeptUntilTick;
+    /** Until then its rows are not laid out afresh, since there was no room for them twice. */
+    private volatile long layoutKeptUntilTick;
 
     /** By step. One that fails does not hold up the others. */
     private final AtomicLongArray nextTryTicks = new AtomicLongArray(Step.values().length);
@@ -136,7 +136,8 @@ final class ProjectionMaintainer {
     private Optional<Projection> sound(long rows) {
         return projection()
                 .filter(kept -> Objects.equals(kept.ids().dictionary(), key.dictionary())
-                        && (workshop.tick() < layoutKeptUntilTick || !isOutgrown(kept.slabs().homes(), rows)));
+                        && (workshop.tick() < layoutKeptUntilTick
+                                || !isOutgrown(kept.slabs().homes(), rows)));
     }
 
     /** Whether its rows are better laid out afresh. */
@@ -248,9 +249,9 @@ final class ProjectionMaintainer {
         if (kept.isPresent()) {
             extend(kept.get(), lacking(kept.get(), shards, columns), start, columns, crew);
         } else if (!buildAfresh(shards, start, columns, crew)) {
- return;
-}
-if (columns.equals(wanted.columns())
+            return;
+        }
+        if (columns.equals(wanted.columns())
                 && lacksRows(shards.stream().filter(shard -> !shard.isClosed()).toList())) {
             // A shard has left again, since its writes came faster than they could be followed.
             projection().filter(built -> built.members().isEmpty()).ifPresent(_ -> replace(null));
@@ -266,7 +267,8 @@ if (columns.equals(wanted.columns())
     }
 
     /** False if it has one that is only badly laid out, and no room for a second. That then serves on, and takes further rows and columns. */
-    private boolean buildAfresh(List<LiveShard> shards, ToLongFunction<LiveShard> start, List<Stored> columns, Crew crew) {
+    private boolean buildAfresh(
+            List<LiveShard> shards, ToLongFunction<LiveShard> start, List<Stored> columns, Crew crew) {
         long rows = Workshop.rowsOf(shards);
         try {
             requireRoom(rows * (BYTES_PER_ROW + bytesOf(columns)));
@@ -285,7 +287,9 @@ if (columns.equals(wanted.columns())
                 layoutKeptUntilTick = 0;
                 throw e;
             }
-            LOG.info("A projection by {} keeps its layout, for lack of room to lay it out afresh", key.column().name());
+            LOG.info(
+                    "A projection by {} keeps its layout, for lack of room to lay it out afresh",
+                    key.column().name());
             return false;
         }
     }

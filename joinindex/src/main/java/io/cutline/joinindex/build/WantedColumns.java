@@ -31,7 +31,7 @@ final class WantedColumns implements AidWishes {
     private final Map<SharedField, Long> filtered = new ConcurrentHashMap<>();
     private final Map<Optional<SharedField>, Long> ranked = new ConcurrentHashMap<>();
     private final Map<SharedField, Long> highest = new ConcurrentHashMap<>();
- private final Map<KeyTranslator, Long> linked = new ConcurrentHashMap<>();
+    private final Map<KeyTranslator, Long> linked = new ConcurrentHashMap<>();
 
     private final WantedSums summed = new WantedSums();
 
@@ -59,13 +59,14 @@ final class WantedColumns implements AidWishes {
     }
 
     @Override
- public void askHighest(SharedField field) {
- if (highest.isEmpty() || highest.containsKey(field)) {
- note(highest, List.of(field), cache.tick());
-}
-}
+    public void askHighest(SharedField field) {
+        if (highest.isEmpty() || highest.containsKey(field)) {
+            note(highest, List.of(field), cache.tick());
+        }
+    }
 
-@Override public void askRanked(Optional<SharedField> field) {
+    @Override
+    public void askRanked(Optional<SharedField> field) {
         note(ranked, List.of(field), cache.tick());
     }
 
@@ -109,7 +110,7 @@ final class WantedColumns implements AidWishes {
         uncoded.removeIf(column -> !column.equals(Stored.of(column.field())) || !read.containsKey(column.field()));
         filtered.values().removeIf(idle);
         ranked.values().removeIf(idle);
- highest.values().removeIf(tick -> cache.tick() - tick > Math.min(ticks, ProjectionDemand.TICKS_UNTIL_IDLE));
+        highest.values().removeIf(tick -> cache.tick() - tick > Math.min(ticks, ProjectionDemand.TICKS_UNTIL_IDLE));
         summed.forgetBefore(cache.tick() - Math.min(ticks, ProjectionDemand.TICKS_UNTIL_IDLE));
         linked.values().removeIf(idle);
         return read.values().removeIf(idle);
@@ -148,7 +149,7 @@ final class WantedColumns implements AidWishes {
                 filtered.keySet().stream().map(Stored::of).collect(Collectors.toSet()),
                 ranked.keySet().stream().map(field -> field.map(Stored::of)).collect(Collectors.toSet()),
                 summed.chosen(),
- highest.keySet().stream().map(Stored::of).min(Stored.BY_NAME),
+                highest.keySet().stream().map(Stored::of).min(Stored.BY_NAME),
                 linked.keySet().stream()
                         .flatMap(learner -> learner.filledLink().stream())
                         .collect(Collectors.toSet()));

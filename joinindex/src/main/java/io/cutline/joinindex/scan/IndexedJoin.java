@@ -1,7 +1,5 @@
 package io.cutline.joinindex.scan;
 
-import io.cutline.shard.join.KeyIds;
-import io.cutline.joinindex.slab.SectionTotals;
 import io.cutline.core.data.Column;
 import io.cutline.core.expr.SortKey;
 import io.cutline.core.knob.Knob;
@@ -14,6 +12,7 @@ import io.cutline.joinindex.slab.Homes;
 import io.cutline.joinindex.slab.LearntNumbers;
 import io.cutline.joinindex.slab.Link;
 import io.cutline.joinindex.slab.RowName;
+import io.cutline.joinindex.slab.SectionTotals;
 import io.cutline.joinindex.slab.Sought;
 import io.cutline.joinindex.slab.Stored;
 import io.cutline.joinindex.slab.TagTable;
@@ -23,6 +22,7 @@ import io.cutline.shard.column.CodeSet;
 import io.cutline.shard.column.SharedField;
 import io.cutline.shard.join.IndexJoin;
 import io.cutline.shard.join.JoinScanner;
+import io.cutline.shard.join.KeyIds;
 import io.cutline.shard.join.Morsels;
 import io.cutline.shard.join.NoRoomException;
 import io.cutline.shard.part.PartsReader;
@@ -51,9 +51,9 @@ final class IndexedJoin implements JoinScanner {
     private static final Knob FEW_ROWS = new Knob("indexed_join.few_rows", 1 << 16, 2);
 
     /** Whether fewer have rows is soon found from their homes. */
- private static final Knob MANY_MEMBERS = new Knob("indexed_join.many_members", 1 << 16, 1);
+    private static final Knob MANY_MEMBERS = new Knob("indexed_join.many_members", 1 << 16, 1);
 
- private static final int ROWS_PER_LISTED = 32;
+    private static final int ROWS_PER_LISTED = 32;
     private static final int BYTES_PER_LISTED = 32;
 
     private final List<IndexJoin> joins;
@@ -194,15 +194,20 @@ final class IndexedJoin implements JoinScanner {
     }
 
     /** The members of a driving join that gives each once. Empty if they are classes, which cannot tell members apart. */
-    private Optional<Sought> seekHomes(Projections.Learnt learnt, ProjectedRows.Scope scope, int from, int to, LongConsumer charge) {
-        boolean byOneCondition = joins.size() == 1 && byParts.isEmpty() && query.residue().isEmpty() && query.conditions().size() == 1;
+    private Optional<Sought> seekHomes(
+            Projections.Learnt learnt, ProjectedRows.Scope scope, int from, int to, LongConsumer charge) {
+        boolean byOneCondition = joins.size() == 1
+                && byParts.isEmpty()
+                && query.residue().isEmpty()
+                && query.conditions().size() == 1;
         Optional<SectionTotals.Range> range = query.range(scope.columns()).filter(_ -> byOneCondition);
         range.filter(within -> within.high() == Long.MAX_VALUE && to - from >= MANY_MEMBERS.value())
                 .ifPresent(within -> scope.wishes().askHighest(within.column().field()));
         var verdicts = range.flatMap(within -> scope.slabs().verdicts(within, scope.sight()));
         return learnt.choice().isPresent()
                 ? Optional.empty()
-                : Optional.of(new Sought(scope.slabs().homes(), Sought.Care.NONE, false, charge).addHomesOf(joins.getFirst(), learnt.numbers(), from, to, verdicts));
+                : Optional.of(new Sought(scope.slabs().homes(), Sought.Care.NONE, false, charge)
+                        .addHomesOf(joins.getFirst(), learnt.numbers(), from, to, verdicts));
     }
 
     /** The members of one of the joins, from one place up to another. Empty if they are classes that these homes cannot serve. */

@@ -1,14 +1,12 @@
 package io.cutline.joinindex.scan;
 
-import io.cutline.joinindex.slab.Stored;
-import io.cutline.joinindex.slab.SectionTotals;
-import java.util.Optional;
-import java.util.Map;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Exprs;
 import io.cutline.joinindex.build.Need;
 import io.cutline.joinindex.build.ProjectedRows;
+import io.cutline.joinindex.slab.SectionTotals;
+import io.cutline.joinindex.slab.Stored;
 import io.cutline.shard.column.SharedField;
 import io.cutline.shard.scan.CodeCondition;
 import io.cutline.shard.scan.Condition;
@@ -17,6 +15,8 @@ import io.cutline.shard.scan.InRanges;
 import io.cutline.shard.scan.IsNull;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntFunction;
 
@@ -92,7 +92,7 @@ record SlabQuery(
                 .toList();
     }
 
-/** Of its first condition, if that is one range of codes. */
+    /** Of its first condition, if that is one range of codes. */
     Optional<SectionTotals.Range> range(Map<SharedField, Stored> columns) {
         return conditions.stream()
                 .findFirst()
@@ -115,6 +115,4 @@ record SlabQuery(
     static boolean isNegated(CodeCondition condition) {
         return condition instanceof InList list && list.negated();
     }
-
-
 }

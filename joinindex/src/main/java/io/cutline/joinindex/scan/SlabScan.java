@@ -15,8 +15,6 @@ import io.cutline.shard.Scanner;
 import io.cutline.shard.column.CodeSet;
 import io.cutline.shard.column.SharedField;
 import io.cutline.shard.scan.CodeCondition;
-import io.cutline.shard.scan.InList;
-import io.cutline.shard.scan.InRanges;
 import io.cutline.shard.scan.Ranking;
 import io.cutline.shard.scan.Residue;
 import io.cutline.shard.scan.RowTest;
@@ -171,7 +169,7 @@ final class SlabScan {
     /** Of its first condition, if that is one range of codes. */
     Optional<SectionTotals.Range> range() {
         return query.range(projected.columns());
-}
+    }
 
     private boolean findInRun(SlabRows run, Probe.Detail detail, Matches joined) {
         Probe.Masks masks = masksDecide() ? joined.byMasks(run) : null;

@@ -10,7 +10,12 @@ import java.util.Set;
  * @param ranked those that get {@link Ceilings}. An empty one stands for the count of rows
  * @param highest the one that gets {@link HighestValues}
  */
-public record Aids(Set<Stored> filtered, Set<Optional<Stored>> ranked, Set<Summed> summed, Optional<Stored> highest, Set<Link> links) {
+public record Aids(
+        Set<Stored> filtered,
+        Set<Optional<Stored>> ranked,
+        Set<Summed> summed,
+        Optional<Stored> highest,
+        Set<Link> links) {
     public static final Aids NONE = new Aids(Set.of(), Set.of(), Set.of(), Optional.empty(), Set.of());
 
     /** Asks for {@link RunningSums} of some columns, in the order of another or in none. */

@@ -137,15 +137,15 @@ final class Ends {
     }
 
     /** Only for the thread that writes. */
- boolean isMarked(int row) {
- int word = 2 * (row >>> 6);
- return word < words.length && (words[word] >>> row & 1) != 0;
-}
+    boolean isMarked(int row) {
+        int word = 2 * (row >>> 6);
+        return word < words.length && (words[word] >>> row & 1) != 0;
+    }
 
-/** Gives the row's mark, if it has one. Only for the thread that writes. */
+    /** Gives the row's mark, if it has one. Only for the thread that writes. */
     void visit(int row, Visitor visitor) {
         if (isMarked(row)) {
- int first = LONGS * (int) words[2 * (row >>> 6) + 1];
+            int first = LONGS * (int) words[2 * (row >>> 6) + 1];
             while ((int) marks[first + ROW_AND_SLOT] != row) {
                 first = LONGS * (int) marks[first + EARLIER];
             }

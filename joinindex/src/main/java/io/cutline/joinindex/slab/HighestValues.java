@@ -73,7 +73,8 @@ public final class HighestValues {
         this.members = members;
         runs = new AtomicReferenceArray<>(slabs);
         double[] lows = samples.stream().mapToDouble(PackedColumn::min).sorted().toArray();
-        double[] highs = samples.stream().mapToDouble(PackedColumn::max).sorted().toArray();
+        double[] highs =
+                samples.stream().mapToDouble(PackedColumn::max).sorted().toArray();
         lowest = samples.isEmpty() ? 0 : lows[lows.length / 2];
         gradesPerValue = TOP_GRADE / (2 * Math.max(1, samples.isEmpty() ? 0 : highs[highs.length / 2] - lowest));
     }
@@ -148,7 +149,8 @@ public final class HighestValues {
                 for (int i = 0; i < count; i++) {
                     int best = highestRows[i];
                     int grade = gradeOf(values.get(best));
-                    boolean isSure = !slab.runEnds.isMarked(best) && members.get(RowName.member(run.table().name(best)));
+                    boolean isSure = !slab.runEnds.isMarked(best)
+                            && members.get(RowName.member(run.table().name(best)));
                     raise(slots.id(slotOfRow[best]), grade, isSure ? grade : 0);
                 }
             }

@@ -1,17 +1,17 @@
 package io.cutline.joinindex.slab;
 
-import java.util.stream.Collectors;
-import java.util.Map;
 import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.knob.Knob;
 import io.cutline.shard.join.KeyIds;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.lucene.internal.hppc.IntIntHashMap;
 
@@ -46,8 +46,8 @@ public final class Homes {
 
     private long mostCopies;
 
-/** Empty while it follows classes. */
- private volatile Map<LearntNumbers, Shortcuts> shortcuts = Map.of();
+    /** Empty while it follows classes. */
+    private volatile Map<LearntNumbers, Shortcuts> shortcuts = Map.of();
 
     private final StampedLock changing = new StampedLock();
 
@@ -282,7 +282,11 @@ public final class Homes {
         }
         if (classes == null && lacksShortcuts(order)) {
             shortcuts = order.numberings().stream()
-                    .collect(Collectors.toMap(numbers -> numbers, numbers -> shortcuts.containsKey(numbers) ? shortcuts.get(numbers) : Shortcuts.of(numbers, this, checkpoint)));
+                    .collect(Collectors.toMap(
+                            numbers -> numbers,
+                            numbers -> shortcuts.containsKey(numbers)
+                                    ? shortcuts.get(numbers)
+                                    : Shortcuts.of(numbers, this, checkpoint)));
         }
         if (!folds && classes != null) {
             shortcuts = Map.of();
@@ -303,7 +307,9 @@ public final class Homes {
 
     /** Whether {@link #follow} has anything to do. */
     public boolean lagsBehind(KeyOrder order) {
-        return order.classes().map(classes -> lagBehind(classes) > 0).orElseGet(() -> listing != null || lacksShortcuts(order));
+        return order.classes()
+                .map(classes -> lagBehind(classes) > 0)
+                .orElseGet(() -> listing != null || lacksShortcuts(order));
     }
 
     private boolean lacksShortcuts(KeyOrder order) {
@@ -393,7 +399,8 @@ public final class Homes {
     public long heapBytes() {
         return homes.bytes()
                 + copies.ramBytesUsed()
-                + copied.bytes() + shortcuts.values().stream().mapToLong(Shortcuts::bytes).sum()
+                + copied.bytes()
+                + shortcuts.values().stream().mapToLong(Shortcuts::bytes).sum()
                 + listing().map(Listing::bytes).orElse(0L)
                 + IntStream.range(0, slabs())
                         .mapToLong(slab -> slots(slab).bytes())

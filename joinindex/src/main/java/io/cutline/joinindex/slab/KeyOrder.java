@@ -78,7 +78,7 @@ public record KeyOrder(List<LearntNumbers> numberings, Optional<KeyClasses> clas
         IntConsumer once = id -> {
             if (id != KeyIds.NONE && !seen.get(id)) {
                 seen.set(id);
-int only = known.classOf(id);
+                int only = known.classOf(id);
                 if (only != KeyClasses.SEVERAL) {
                     giveBelow(classCount, id, only, out);
                     return;
@@ -89,8 +89,8 @@ int only = known.classOf(id);
             }
         };
         for (LearntNumbers numbers : numberings) {
- IntConsumer each = known != null ? once : id -> out.accept(id, 0);
- paced(numbers.count(), checkpoint, number -> each.accept(numbers.id(number)));
+            IntConsumer each = known != null ? once : id -> out.accept(id, 0);
+            paced(numbers.count(), checkpoint, number -> each.accept(numbers.id(number)));
         }
         paced(known == null ? 0 : known.keys(), checkpoint, once);
     }

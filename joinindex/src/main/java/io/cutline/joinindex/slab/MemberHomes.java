@@ -34,7 +34,7 @@ public final class MemberHomes {
     private int usedWords = PAGE_WORDS;
     private int[] ids = new int[Long.SIZE];
     private int[] undecided = new int[ids.length];
- private int count;
+    private int count;
 
     /**
      * Some consecutive members.
@@ -51,7 +51,7 @@ public final class MemberHomes {
     }
 
     MemberHomes(Homes homes, HighestValues.Verdicts verdicts, LongConsumer charge) {
- this.verdicts = verdicts;
+        this.verdicts = verdicts;
         this.homes = homes;
         this.charge = charge;
         firstPages = new int[homes.slabs() + 2];
@@ -71,7 +71,7 @@ public final class MemberHomes {
         if (count + Long.SIZE > ids.length) {
             if (ids.length < CHUNK_SIZE) {
                 ids = Arrays.copyOf(ids, 4 * ids.length);
- undecided = new int[ids.length];
+                undecided = new int[ids.length];
             } else {
                 lookUp();
             }
@@ -90,8 +90,8 @@ public final class MemberHomes {
 
     private void lookUp() {
         long[] matched = new long[Math.ceilDiv(count, Long.SIZE)];
- int[] found = new int[verdicts == null ? count : verdicts.decide(ids, count, matched, undecided)];
- homes.read(ids, found.length, found);
+        int[] found = new int[verdicts == null ? count : verdicts.decide(ids, count, matched, undecided)];
+        homes.read(ids, found.length, found);
         int[] pages = ids;
         int none = homes.slabs();
         // Each step has a loop of its own, in which no store waits for a load.
@@ -109,7 +109,7 @@ public final class MemberHomes {
             all[bit >>> 6] |= 1L << bit;
         }
         chunks.add(new Chunk(count, matched, verdicts == null ? null : Arrays.copyOf(undecided, found.length), found));
- charge.accept((long) Long.BYTES * (matched.length + found.length));
+        charge.accept((long) Long.BYTES * (matched.length + found.length));
         Effort.spend((long) Integer.BYTES * count);
         count = 0;
     }

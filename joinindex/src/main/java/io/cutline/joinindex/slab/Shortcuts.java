@@ -14,14 +14,17 @@ record Shortcuts(int[] zeros, long[] fitting) {
         int blocks = numbers.count() / Long.SIZE;
         int[] ids = numbers.ids();
         var made = new Shortcuts(new int[blocks], new long[blocks]);
-        KeyOrder.paced(blocks, checkpoint, block -> homes.read(ids, block << 6, -1, (bits, zero) -> {
-            if (zero == made.zeros[block]) {
-                made.fitting[block] |= bits;
-            } else if (zero > -Long.SIZE && Long.bitCount(bits) > Long.bitCount(made.fitting[block])) {
-                made.zeros[block] = zero;
-                made.fitting[block] = bits;
-            }
-        }));
+        KeyOrder.paced(
+                blocks,
+                checkpoint,
+                block -> homes.read(ids, block << 6, -1, (bits, zero) -> {
+                    if (zero == made.zeros[block]) {
+                        made.fitting[block] |= bits;
+                    } else if (zero > -Long.SIZE && Long.bitCount(bits) > Long.bitCount(made.fitting[block])) {
+                        made.zeros[block] = zero;
+                        made.fitting[block] = bits;
+                    }
+                }));
         return made;
     }
 

@@ -53,9 +53,9 @@ public final class Slabs implements AutoCloseable {
     private final AtomicReferenceArray<Slab> slabs;
 
     /** Null unless it is wanted, and since rows or columns were last loaded. */
- private volatile HighestValues highest;
+    private volatile HighestValues highest;
 
- private volatile int round = 1;
+    private volatile int round = 1;
     private volatile boolean closed;
 
     /** @param cache lends heap for sorting */
@@ -166,9 +166,9 @@ public final class Slabs implements AutoCloseable {
     /** A write with the number {@code at} ended the row of this key that has this name. */
     public synchronized void end(int id, long name, long at) {
         if (highest != null) {
- highest.noteEnd(id);
-}
- end(homes.of(id), name, at, round);
+            highest.noteEnd(id);
+        }
+        end(homes.of(id), name, at, round);
         if (homes.copyOf(id) != Homes.NONE) {
             end(homes.copyOf(id), name, at, round);
         }
@@ -190,10 +190,10 @@ public final class Slabs implements AutoCloseable {
         void add(int row, int home) {
             Slab slab = slabs.get(homes.slabOf(home));
             slab.add(copiers.computeIfAbsent(slab, to -> to.copierFrom(source)), row, homes.slotOf(home));
- if (highest != null) {
- highest.noteRow(homes.slots(homes.slabOf(home)).id(homes.slotOf(home)), source, row);
-}
-}
+            if (highest != null) {
+                highest.noteRow(homes.slots(homes.slabOf(home)).id(homes.slotOf(home)), source, row);
+            }
+        }
 
         void publish() {
             copiers.keySet().forEach(Slab::publish);
@@ -288,7 +288,7 @@ public final class Slabs implements AutoCloseable {
     /** Gives a slab a new run, with the rows that have been gathered for it too. No key moves. */
     public void load(int slab, Rewrite rewrite, Loader loader) {
         dropHighest();
- rewrite(slab, rewrite, loader, null);
+        rewrite(slab, rewrite, loader, null);
         loader.free(slab);
     }
 
@@ -427,7 +427,7 @@ public final class Slabs implements AutoCloseable {
      */
     public synchronized Supplement startWidening(List<Stored> all, List<Stored> added, int members) {
         dropHighest();
- written().forEach(slab -> slab.widenTail(all));
+        written().forEach(slab -> slab.widenTail(all));
         return new Supplement(added, members, pool);
     }
 
@@ -522,7 +522,9 @@ public final class Slabs implements AutoCloseable {
 
     /** Empty unless it can tell most keys whether they have a row in this range. It is to be used during the search for a scan. */
     public Optional<HighestValues.Verdicts> verdicts(SectionTotals.Range range, Sight sight) {
-        return Optional.ofNullable(highest).filter(own -> own.column.equals(range.column())).map(own -> own.within(range, sight));
+        return Optional.ofNullable(highest)
+                .filter(own -> own.column.equals(range.column()))
+                .map(own -> own.within(range, sight));
     }
 
     private boolean hasHighest(Aids aids) {
@@ -531,13 +533,16 @@ public final class Slabs implements AutoCloseable {
                 ? aids.highest().isEmpty()
                 : aids.highest().equals(Optional.of(own.column))
                         && own.members.equals(present())
-                        && IntStream.range(0, count()).allMatch(slab -> own.hasRead(slab, slabs.get(slab).run()));
+                        && IntStream.range(0, count())
+                                .allMatch(slab ->
+                                        own.hasRead(slab, slabs.get(slab).run()));
     }
 
     public boolean have(Aids aids) {
-        return hasHighest(aids) && IntStream.range(0, count())
-                .allMatch(slab ->
-                        slabs.get(slab) == null || slabs.get(slab).run().has(possible(aids, homes.cells(slab))));
+        return hasHighest(aids)
+                && IntStream.range(0, count())
+                        .allMatch(slab -> slabs.get(slab) == null
+                                || slabs.get(slab).run().has(possible(aids, homes.cells(slab))));
     }
 
     private static Aids possible(Aids aids, Optional<Cells> cells) {
@@ -564,11 +569,11 @@ public final class Slabs implements AutoCloseable {
     }
 
     /** It has every row that has been added so far. */
- private synchronized SlabView viewOf(int slab) {
- return slabs.get(slab).view();
-}
+    private synchronized SlabView viewOf(int slab) {
+        return slabs.get(slab).view();
+    }
 
- private boolean tryAdd(Aids aids, Run run, Optional<Cells> cells, Runnable checkpoint) {
+    private boolean tryAdd(Aids aids, Run run, Optional<Cells> cells, Runnable checkpoint) {
         try {
             run.add(possible(aids, cells), cells.orElse(null), pool, checkpoint);
             return true;
@@ -582,11 +587,13 @@ public final class Slabs implements AutoCloseable {
     }
 
     /** What it takes of the heap. */
- public long heapBytes() {
- return followedBytes() + homes.heapBytes() + Optional.ofNullable(highest).map(HighestValues::bytes).orElse(0L);
-}
+    public long heapBytes() {
+        return followedBytes()
+                + homes.heapBytes()
+                + Optional.ofNullable(highest).map(HighestValues::bytes).orElse(0L);
+    }
 
-/** What the writes since the runs take of the heap. */
+    /** What the writes since the runs take of the heap. */
     public long followedBytes() {
         return written().mapToLong(Slab::heapBytes).sum();
     }

@@ -1,12 +1,12 @@
 package io.cutline.joinindex.slab;
 
-import java.util.Optional;
 import io.cutline.core.cpu.Effort;
 import io.cutline.shard.join.IndexJoin;
 import io.cutline.shard.join.KeyIds;
 import io.cutline.shard.join.Morsels;
 import io.cutline.shard.numbering.NumberSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import org.apache.lucene.internal.hppc.IntArrayList;
@@ -78,8 +78,9 @@ public final class Sought {
     }
 
     /** As {@link #addNumbers}, for a scan that asks only which members have rows. */
-    public Sought addHomesOf(IndexJoin join, List<LearntNumbers> learnt, int from, int to, Optional<HighestValues.Verdicts> verdicts) {
- memberHomes = new MemberHomes(homes, verdicts.orElse(null), charge);
+    public Sought addHomesOf(
+            IndexJoin join, List<LearntNumbers> learnt, int from, int to, Optional<HighestValues.Verdicts> verdicts) {
+        memberHomes = new MemberHomes(homes, verdicts.orElse(null), charge);
         forEachWord(
                 join,
                 learnt,
@@ -98,7 +99,7 @@ public final class Sought {
     /** Takes some members of one word of a set, with one tag by code and consecutive places. */
     private interface Words {
         void add(LearntNumbers numbers, int block, long keys, int code, int firstPlace);
-}
+    }
 
     private static void forEachWord(IndexJoin join, List<LearntNumbers> learnt, int from, int to, Words out) {
         int[] place = {0};
@@ -135,10 +136,10 @@ public final class Sought {
     /** Reads sets a word at a time. Numbers that are neighbours mostly have homes that are, so their bits are only shifted. */
     private final class Opener implements Words, AddressTable.Stretches {
         private LearntNumbers numbers;
- private int[] idOfNumber;
- private Shortcuts shortcuts;
+        private int[] idOfNumber;
+        private Shortcuts shortcuts;
 
-// The words that are yet to be looked up. Their codes and first places are where those of single members would
+        // The words that are yet to be looked up. Their codes and first places are where those of single members would
         // be.
         private final int[] blocks = new int[WORDS_AT_ONCE];
         private final long[] words = new long[WORDS_AT_ONCE];

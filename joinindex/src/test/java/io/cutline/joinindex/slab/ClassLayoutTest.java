@@ -100,11 +100,11 @@ class ClassLayoutTest {
     private static void keepUp(ModelledSlabs model, RandomGenerator random, Runnable checkpoint) {
         try {
             int lot = random.nextInt(5);
- if (lot < 2) {
- model.follow(checkpoint);
-} else if (lot == 2) {
- model.aid(checkpoint);
-} else {
+            if (lot < 2) {
+                model.follow(checkpoint);
+            } else if (lot == 2) {
+                model.aid(checkpoint);
+            } else {
                 model.merge(random.nextInt(model.slabs.count()), random.nextInt(100), checkpoint);
             }
         } catch (CancellationException _) {
@@ -118,7 +118,7 @@ class ClassLayoutTest {
                         Map.of("slabs.most_rows_of_moved_key", 16, "cells.least_rows_of_section", 4), _ -> false));
                 ModelledSlabs model = new ModelledSlabs(new SplittableRandom(1), 400, 20, 4, 2000);
                 ExecutorService threads = Executors.newCachedThreadPool()) {
- model.aid(() -> {});
+            model.aid(() -> {});
             AtomicInteger answered = new AtomicInteger();
             AtomicBoolean failed = new AtomicBoolean();
             // Each join lets a few writes and changes through, so that neither can run away.
@@ -153,7 +153,7 @@ class ClassLayoutTest {
                 loop.get();
             }
             assertThat(model.sectionsUsed).hasPositiveValue();
- assertThat(model.keysDecided).hasPositiveValue();
+            assertThat(model.keysDecided).hasPositiveValue();
         }
     }
 

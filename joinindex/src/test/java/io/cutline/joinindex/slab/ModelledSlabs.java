@@ -1,6 +1,5 @@
 package io.cutline.joinindex.slab;
 
-import java.util.BitSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.core.data.Column;
@@ -15,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -71,7 +71,9 @@ final class ModelledSlabs implements AutoCloseable {
             Set.of(Optional.of(amount), Optional.empty()),
             Set.of(
                     new Aids.Summed(Optional.of(time), Set.of(amount)),
-                    new Aids.Summed(Optional.empty(), Set.of(amount))), Optional.of(time), Set.of());
+                    new Aids.Summed(Optional.empty(), Set.of(amount))),
+            Optional.of(time),
+            Set.of());
     private final int timeBits;
     private final int nullsPerThousand;
     private final List<Row> rows = new ArrayList<>();
@@ -82,9 +84,9 @@ final class ModelledSlabs implements AutoCloseable {
     final AtomicInteger sectionsUsed = new AtomicInteger();
 
     /** How many keys were known to have a row by their bounds alone. */
- final AtomicInteger keysDecided = new AtomicInteger();
+    final AtomicInteger keysDecided = new AtomicInteger();
 
- volatile PlainClasses origin;
+    volatile PlainClasses origin;
     Slabs slabs;
     private volatile long followed;
     private volatile long floor;
@@ -208,10 +210,10 @@ final class ModelledSlabs implements AutoCloseable {
     }
 
     void aid(Runnable checkpoint) {
- IntStream.range(0, slabs.count()).forEach(slab -> slabs.tryAdd(aids, slab, checkpoint));
-}
+        IntStream.range(0, slabs.count()).forEach(slab -> slabs.tryAdd(aids, slab, checkpoint));
+    }
 
-/** Merges the slabs that are due, and counts them. */
+    /** Merges the slabs that are due, and counts them. */
     int tidy() {
         follow(() -> {});
         floor = followed;
@@ -264,7 +266,7 @@ final class ModelledSlabs implements AutoCloseable {
                 .toArray();
         int[][] members = classes.asOf(cut);
         checkVerdicts(sight, seqNo, random);
- int way = random.nextInt(4);
+        int way = random.nextInt(4);
         Optional<Slabs.Held> held = slabs.hold(homes -> way == 0
                 ? Optional.of(byKeys(homes, members, tagOfClass))
                 : Optional.of(new Sought(homes, way == 1 ? Sought.Care.KEYS : Sought.Care.NONE, false, _ -> {}))
@@ -292,10 +294,13 @@ final class ModelledSlabs implements AutoCloseable {
 
     /** A key is decided only if plain loops agree. */
     private void checkVerdicts(Sight sight, long seqNo, RandomGenerator random) {
-        var range = new SectionTotals.Range(time, anyTime(random), random.nextInt(4) > 0 ? Long.MAX_VALUE : anyTime(random));
+        var range = new SectionTotals.Range(
+                time, anyTime(random), random.nextInt(4) > 0 ? Long.MAX_VALUE : anyTime(random));
         int[] ids = IntStream.range(0, keys).toArray();
         long[] matched = new long[Math.ceilDiv(keys, Long.SIZE)];
-        int undecided = slabs.verdicts(range, sight).map(verdicts -> verdicts.decide(ids, keys, matched, new int[keys])).orElse(keys);
+        int undecided = slabs.verdicts(range, sight)
+                .map(verdicts -> verdicts.decide(ids, keys, matched, new int[keys]))
+                .orElse(keys);
         BitSet expected = new BitSet();
         synchronized (rows) {
             for (Row row : rows.subList(0, (int) seqNo + 1)) {
@@ -307,7 +312,9 @@ final class ModelledSlabs implements AutoCloseable {
         }
         Arrays.stream(ids, 0, undecided).forEach(expected::clear);
         if (floor <= seqNo) {
-            assertThat(BitSet.valueOf(matched)).as("the keys with a row within %s", range).isEqualTo(expected);
+            assertThat(BitSet.valueOf(matched))
+                    .as("the keys with a row within %s", range)
+                    .isEqualTo(expected);
             keysDecided.addAndGet(expected.cardinality());
         }
     }

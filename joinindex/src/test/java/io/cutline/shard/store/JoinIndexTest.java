@@ -1,7 +1,5 @@
 package io.cutline.shard.store;
 
-import java.util.Map;
-import io.cutline.core.knob.Tuning;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.core.data.Batch;
@@ -12,6 +10,7 @@ import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.Op;
 import io.cutline.core.expr.value.Values;
+import io.cutline.core.knob.Tuning;
 import io.cutline.core.memory.MemoryAccount;
 import io.cutline.shard.BloomFilter;
 import io.cutline.shard.ScanSpec;
@@ -28,6 +27,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.UUID;
@@ -305,7 +305,7 @@ class JoinIndexTest {
     @Test
     void anIndexThatHasNoRoomForANewLayoutStillTakesANewColumn() throws IOException {
         try (Tuning.Applied _ = Tuning.apply(Tuning.of(Map.of("homes.few_keys", 8), _ -> false));
-                JoinedShards node = new JoinedShards(root, 260_000)) {
+                JoinedShards node = new JoinedShards(root, 170_000)) {
             node.put(0, 10_000, n -> "k" + n % (4 * JoinedShards.KEYS));
             List<Column> columns = OneShard.COLUMNS.subList(1, 3);
             var keys = new ScanSpec(columns.subList(0, 1), Expr.TRUE, List.of(), List.of(0));
