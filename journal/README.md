@@ -41,8 +41,11 @@ Every entry is listed below by subject, with the earlier or more basic ones firs
 - [Joins that do not fit](big-joins.md). *Partly reversed: its queues were mostly replaced in [scheduler](scheduler.md).*
 - [Star joins, and semi and anti joins, at real size](star-joins.md)
 - [Exports of a large join](exports.md)
+- [Rows as bytes](rows-as-bytes.md)
 - [Joins that lost their key to a function or a subquery](joins-without-keys.md)
 - [Cliffs](cliffs.md)
+- [Totals over an outer or anti join, by subtraction](totals-by-subtraction.md)
+- [Aggregates that fell off the fast path](aggregates-in-two-steps.md)
 - [Many groups](many-groups.md)
 - [Reuse across cuts](reuse-across-cuts.md). *Partly reversed: askers stopped waiting for builds in [views-in-the-background](views-in-the-background.md).*
 - [Views in the background](views-in-the-background.md)

@@ -118,16 +118,7 @@ class TopGroupsTest {
                 .mapToObj(row -> order(amounts, row, random))
                 .toList();
         Map<String, List<List<Object>>> data = Map.of("suppliers", suppliers, "orders", orders);
-        Plan joined = Plans.join(
-                Plan.Join.Kind.INNER,
-                new Plan.Scan(
-                        "orders",
-                        Plans.MAPPING.fields().stream()
-                                .map(Mapping.Field::column)
-                                .toList(),
-                        Expr.TRUE,
-                        List.of(0, 1)),
-                Plans.scan("suppliers", 2000));
+        Plan joined = ordersOfSuppliers(2000);
         AggregateCall sum = new AggregateCall(AggregateCall.Kind.SUM, Type.BIGINT, List.of(1), false, -1);
         StringBuilder analyses = new StringBuilder();
         // With few tags the members would come as classes, which have no places.
@@ -229,8 +220,8 @@ class TopGroupsTest {
         return Arrays.asList(row % 97 == 0 ? null : "s" + supplier, amount);
     }
 
-    private static Plan plan(Random random) {
-        Plan joined = Plans.join(
+    private static Plan ordersOfSuppliers(int bound) {
+        return Plans.join(
                 Plan.Join.Kind.INNER,
                 new Plan.Scan(
                         "orders",
@@ -239,7 +230,11 @@ class TopGroupsTest {
                                 .toList(),
                         Expr.TRUE,
                         List.of(0, 1)),
-                Plans.scan("suppliers", SUPPLIERS + List.of(-30, 0, 2, 20).get(random.nextInt(4))));
+                Plans.scan("suppliers", bound));
+    }
+
+    private static Plan plan(Random random) {
+        Plan joined = ordersOfSuppliers(SUPPLIERS + List.of(-30, 0, 2, 20).get(random.nextInt(4)));
         List<Integer> groupBy = List.of(List.of(0), List.of(2), List.of(2, 3)).get(random.nextInt(3));
         AggregateCall sum = new AggregateCall(AggregateCall.Kind.SUM, Type.BIGINT, List.of(1), false, -1);
         List<SortKey> order =

@@ -12,6 +12,7 @@ import io.cutline.core.expr.AggregateCall;
 import io.cutline.core.expr.RowOrder;
 import io.cutline.core.expr.SortKey;
 import io.cutline.core.expr.value.AbbreviatedKeys;
+import io.cutline.core.knob.Knob;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -149,7 +150,7 @@ final class ArrayAgg implements Accumulator {
     /** Tied rows stay as they came, so that two calls with one order agree. */
     private static final class Ordering extends IntroSorter {
         /** Fewer rows are sooner compared than counted by their digits. */
-        private static final int FEW_ROWS = 256;
+        private static final Knob FEW_ROWS = new Knob("array_agg.few_rows", 256, 2);
 
         private final List<SortKey> keys;
         private final RowOrder order;
@@ -166,7 +167,7 @@ final class ArrayAgg implements Accumulator {
         int[] of(Batch unordered) {
             rows = unordered;
             positions = IntStream.range(0, rows.rows()).toArray();
-            if (positions.length < FEW_ROWS) {
+            if (positions.length < FEW_ROWS.value()) {
                 sort(0, positions.length);
             } else {
                 sortByAbbreviations();
