@@ -74,3 +74,23 @@ These were tried on the store alone, once each, and dropped. Each is a change of
 | flush the largest memtables first, from a fill of 0.45 for twice the average | 9% fewer flushes in a model of 500 shards | That is about 1% of a node. We had expected a third, but the present rule staggers shards by itself. |
 | rewrite a small segment alone only if that frees a tenth of its shard | 106 rewrites against 114, and no time | Young segments are merged before their garbage is due. |
 | merge six segments at the least, not four | merges take 8.4 CPU-µs a write, against 11.9 | A shard has 4.0 segments, not 3.1, which every scan without a projection pays for. Queries were not timed. It is the first thing to try where only writes matter. |
+
+## After 09c368c4
+
+Two small changes, from profiles on three busy cores. Neither brings an aim within reach.
+
+| change | gain by itself |
+| --- | --- |
+| A column's sample of texts grows threefold, where Lucene's buffers grow by an eighth | A sample of 180 kB took 2.04 MB, and takes under 0.54 (`TextSampleTest`). Samples had been 15% of a node's garbage under steady writes. The node's total was not measured again |
+| The names in a bulk's reply are encoded once | Writing the items fell from 4.1 to 3.1% of a loading node, in one profile each |
+
+**Where a load goes,** for one node with `slice`'s four shards, from its first to its fifth million: flushes 31%, HTTP 19%, the compiler 15%, applying 10% and the collector 6%. No method has over 3.3%.
+The two builds loaded 41,300 and 43,400 documents a CPU-second there, once each, which is within the noise.
+
+**Not built,** with the shares that they could save:
+
+| | share | |
+| --- | --- | --- |
+| Use a column's vocabulary again for the next segment | 2% of steady writes | Less than a study had expected, since the samples' garbage was the larger part |
+| Split and hash each word once, for both its postings and its code | up to 4% of a load | The two need one table of words |
+| Ask one follower for its term before an entry, and not both | under 2% of steady writes, by estimate | The check cannot ride on an earlier append, since it must be sent after the write came |

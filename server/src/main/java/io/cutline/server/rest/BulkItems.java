@@ -59,11 +59,11 @@ final class BulkItems {
         json.writeObjectFieldStart(action.label());
         if (outcome instanceof WriteOutcome.InIndex(IndexInfo index, WriteResult result)) {
             WriteJson.fields(json, index, id, result);
-            json.writeNumberField("status", WriteJson.status(result));
+            WriteJson.status(json, result);
         } else if (outcome instanceof WriteOutcome.NoIndex(WriteResult.Failed failure)) {
             json.writeStringField("_index", name == null ? "" : name);
             json.writeStringField("_id", id);
-            json.writeNumberField("status", WriteJson.status(failure));
+            WriteJson.status(json, failure);
             WriteJson.error(json, failure);
         }
         json.writeEndObject();

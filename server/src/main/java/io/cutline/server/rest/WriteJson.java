@@ -1,6 +1,7 @@
 package io.cutline.server.rest;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.io.SerializedString;
 import io.cutline.metadata.IndexInfo;
 import io.cutline.shard.Version;
 import io.cutline.shard.WriteResult;
@@ -8,6 +9,20 @@ import java.io.IOException;
 
 /** The result of a write as JSON, which is the same alone and in a bulk. */
 final class WriteJson {
+    // A bulk repeats these for each item, so they are encoded once.
+    private static final SerializedString INDEX = new SerializedString("_index");
+    private static final SerializedString ID = new SerializedString("_id");
+    private static final SerializedString SHARD = new SerializedString("_shard");
+    private static final SerializedString VERSION = new SerializedString("_version");
+    private static final SerializedString SEQ_NO = new SerializedString("_seq_no");
+    private static final SerializedString PRIMARY_TERM = new SerializedString("_primary_term");
+    private static final SerializedString SHARDS = new SerializedString("_shards");
+    private static final SerializedString TOTAL = new SerializedString("total");
+    private static final SerializedString SUCCESSFUL = new SerializedString("successful");
+    private static final SerializedString FAILED = new SerializedString("failed");
+    private static final SerializedString RESULT = new SerializedString("result");
+    private static final SerializedString STATUS = new SerializedString("status");
+
     private WriteJson() {}
 
     static int status(WriteResult result) {
@@ -48,15 +63,15 @@ final class WriteJson {
     }
 
     static void identity(JsonGenerator json, IndexInfo index, String id) throws IOException {
-        json.writeStringField("_index", index.name());
-        json.writeStringField("_id", id);
-        json.writeNumberField("_shard", index.shardOf(id));
+        text(json, INDEX, index.name());
+        text(json, ID, id);
+        number(json, SHARD, index.shardOf(id));
     }
 
     static void version(JsonGenerator json, Version version) throws IOException {
-        json.writeNumberField("_version", version.number());
-        json.writeNumberField("_seq_no", version.seqNo());
-        json.writeNumberField("_primary_term", version.term());
+        number(json, VERSION, version.number());
+        number(json, SEQ_NO, version.seqNo());
+        number(json, PRIMARY_TERM, version.term());
     }
 
     static void error(JsonGenerator json, WriteResult.Failed failed) throws IOException {
@@ -67,17 +82,32 @@ final class WriteJson {
     }
 
     static void shards(JsonGenerator json, int total, int successful, int failed) throws IOException {
-        json.writeObjectFieldStart("_shards");
-        json.writeNumberField("total", total);
-        json.writeNumberField("successful", successful);
-        json.writeNumberField("failed", failed);
+        json.writeFieldName(SHARDS);
+        json.writeStartObject();
+        number(json, TOTAL, total);
+        number(json, SUCCESSFUL, successful);
+        number(json, FAILED, failed);
         json.writeEndObject();
     }
 
     /** An acknowledgement speaks for a majority of the replicas. The rest follow. */
     private static void outcome(JsonGenerator json, IndexInfo index, String result) throws IOException {
-        json.writeStringField("result", result);
+        text(json, RESULT, result);
         int members = index.groups().getFirst().members().size();
         shards(json, index.settings().replicas() + 1, members / 2 + 1, 0);
+    }
+
+    static void status(JsonGenerator json, WriteResult result) throws IOException {
+        number(json, STATUS, status(result));
+    }
+
+    private static void number(JsonGenerator json, SerializedString name, long value) throws IOException {
+        json.writeFieldName(name);
+        json.writeNumber(value);
+    }
+
+    private static void text(JsonGenerator json, SerializedString name, String value) throws IOException {
+        json.writeFieldName(name);
+        json.writeString(value);
     }
 }

@@ -32,12 +32,24 @@ final class TextSample {
         if (text.length > 0) {
             keep(place, text.bytes, text.offset, Math.min(text.length, LONGEST_TEXT));
         }
-        while (bytes.length() > (oneIn < SMALL_SHARE ? SMALL_BYTES : MOST_BYTES)) {
+        while (bytes.length() > mostBytes()) {
             thin();
         }
     }
 
+    private int mostBytes() {
+        return oneIn < SMALL_SHARE ? SMALL_BYTES : MOST_BYTES;
+    }
+
     private void keep(int place, byte[] text, int from, int length) {
+        // By themselves these grow by an eighth, which leaves nine times their size in garbage.
+        if (bytes.length() + length > bytes.bytes().length) {
+            bytes.grow(Math.max(bytes.length() + length, Math.min(3 * bytes.length(), mostBytes() + length)));
+        }
+        if (places.length() == places.ints().length) {
+            places.grow(2 * places.length());
+            ends.grow(2 * places.length());
+        }
         bytes.append(text, from, length);
         places.append(place);
         ends.append(bytes.length());
