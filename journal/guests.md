@@ -30,3 +30,9 @@ can be shown a state without it, and so that health does not take it for a missi
 A guest goes when its wish lapses, its index passes 512 MB, or its node is drained, lost or short of disk. A node that restarts has no wishes, so it loses its
 guests and earns them again. Lowering `number_of_replicas` below 2 shows them to the planner, which removes learners before any voter. That keeps the rule on
 which a deletion's fence rests.
+
+## Measurements
+
+Six nodes shared four cores, with 48 shards of `standard`. Guests were granted without any setting, and 13,586 of 13,586 answers were right. Remote scans
+fell from 2.1 to 1.6 a join, where 1.15 was expected. Crowded nodes still asked others for what they had, so a guest now ignores its own queue.
+The first queries on a cold guest took 1 to 2 s on that overloaded machine. The gain in CPU and latency was not measured.
