@@ -49,6 +49,12 @@ The aims were 5,000 joins a second on the reference set-up and 0.4 CPU-ms for a 
 ## Tried and dropped
 
 - Calls through interfaces spend 8 to 10% in the JVM's stubs. Compact object headers were suspected, but the share was the same without them.
+- A core that ended a light task preferred a waiting one of the same shape. At saturation a join cost 3.29 CPU-ms with that and 3.34 without, in one process, where runs differed by 0.2.
+- A thread that ended a task went straight on to the next, so that no carrier was woken. That gave 3.45 against 3.57 CPU-ms and 11.7 against 12.1 switches, where runs differed by 0.35.
+
+## What is left
+
+With the layout by classes, a join on `standard` cost 3.3 CPU-ms at saturation. Kernels were still half of that, and opening the join index's scanner alone 11%. Threads and sockets took 15%, and codecs 9%.
 
 ## Not tried
 

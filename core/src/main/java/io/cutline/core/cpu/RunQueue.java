@@ -99,7 +99,6 @@ public final class RunQueue<T> {
 
     private int largestShare = 1;
     private int waiting;
-    private int releasedShape = Task.NO_SHAPE;
     private long backgroundRanNanos;
     private long usedNanos;
     private long queryNanos;
@@ -188,7 +187,6 @@ public final class RunQueue<T> {
         claim.task.charge(nanos);
         usedNanos += nanos;
         releasedNanos = nowNanos;
-        releasedShape = claim.task.shape();
         if (claim.level != BACKGROUND) {
             queryNanos += nanos;
             claim.queue.release(claim, nanos, weightOf(claim, nowNanos));
@@ -246,7 +244,7 @@ public final class RunQueue<T> {
         if (first != null
                 && first.lightWaiting > 0
                 && (idle || rivals(first, true, nowNanos) < Math.max(cores, LEAST_LIGHT_THREADS))) {
-            return first.takeLight(releasedShape);
+            return first.takeLight();
         }
         boolean hasKeptThread = idle || heavyThreads(first, nowNanos) < Math.max(1, cores / HEAVY_SHARE);
         if (hasKeptThread && !background.isEmpty() && nowNanos - backgroundRanNanos >= BACKGROUND_PAUSE_NANOS) {

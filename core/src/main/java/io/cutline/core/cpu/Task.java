@@ -4,10 +4,6 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** Work whose CPU time is added up, over however many threads it has. Thread-safe. */
 public final class Task {
-    /** The {@link #shape} of a task that is like no other. */
-    public static final int NO_SHAPE = 0;
-
-    private final int shape;
     private final AtomicLong usedNanos = new AtomicLong();
     private final Team team;
     private volatile Priority priority;
@@ -18,18 +14,8 @@ public final class Task {
     }
 
     public Task(Priority priority, Team team) {
-        this(priority, team, NO_SHAPE);
-    }
-
-    public Task(Priority priority, Team team, int shape) {
-        this.shape = shape;
         this.priority = priority;
         this.team = team;
-    }
-
-    /** Equal for tasks that run the same code on the same columns. A core that ends one prefers another. */
-    int shape() {
-        return shape;
     }
 
     public Team team() {

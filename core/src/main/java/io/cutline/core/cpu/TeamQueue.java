@@ -5,7 +5,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
-import java.util.Iterator;
 import java.util.List;
 
 /**
@@ -16,9 +15,6 @@ final class TeamQueue<T> {
     static final int LIGHT = 0;
     static final int FIRST_HEAVY = 1;
     static final int LEVELS = 4;
-
-    /** How many light threads are looked at for one of a given shape, and how often the first may be passed for such. */
-    private static final int MOST_PASSED = 4;
 
     final Team team;
 
@@ -37,7 +33,6 @@ final class TeamQueue<T> {
     /** For each heavy level, the time that it has had, divided by its share. The least goes next. */
     private final long[] weightedNanos = new long[LEVELS];
 
-    private int passed;
 
     TeamQueue(Team team) {
         this.team = team;
@@ -59,26 +54,10 @@ final class TeamQueue<T> {
         }
     }
 
-    /** The oldest, or one near it that has this shape, whose code and data are then still in the core's caches. */
-    Claim<T> takeLight(int shape) {
+    Claim<T> takeLight() {
         lightWaiting--;
         running++;
-        Deque<Claim<T>> queue = waiting.get(LIGHT);
-        if (shape != Task.NO_SHAPE
-                && passed < MOST_PASSED
-                && queue.getFirst().task.shape() != shape) {
-            Iterator<Claim<T>> claims = queue.iterator();
-            for (int seen = 0; seen <= MOST_PASSED && claims.hasNext(); seen++) {
-                Claim<T> claim = claims.next();
-                if (claim.task.shape() == shape) {
-                    claims.remove();
-                    passed++;
-                    return claim;
-                }
-            }
-        }
-        passed = 0;
-        return queue.remove();
+        return waiting.get(LIGHT).remove();
     }
 
     Claim<T> takeHeavy() {

@@ -99,8 +99,8 @@ class RunQueueTest {
         assertThat(slices.get("background")).isBetween(9, 10);
     }
 
-    private Task add(Team team, Priority priority, int shape) {
-        Task task = new Task(priority, team, shape);
+    private Task add(Team team, Priority priority) {
+        Task task = new Task(priority, team);
         queue.add(task, task, nowNanos);
         return task;
     }
@@ -109,7 +109,7 @@ class RunQueueTest {
     void heavyWorkOfATeamWithinItsShareWaitsForNoSliceOfAnother() {
         Team busy = Team.Kind.USER.named("busy", 1);
         for (int i = 0; i < 3 * CORES; i++) {
-            add(busy, Priority.HEAVY, Task.NO_SHAPE);
+            add(busy, Priority.HEAVY);
         }
         for (int slice = 0; slice < 100; slice++) {
             List<RunQueue.Claim<Task>> granted = grant();
@@ -122,26 +122,9 @@ class RunQueueTest {
         assertThat(grant()).hasSize(CORES);
 
         Team other = Team.Kind.USER.named("other", 1);
-        Task report = add(other, Priority.HEAVY, Task.NO_SHAPE);
+        Task report = add(other, Priority.HEAVY);
         assertThat(grant()).map(RunQueue.Claim::thread).containsExactly(report);
         assertThat(queue.delay(other, nowNanos)).isEqualTo(QueueDelay.NONE);
         assertThat(queue.delay(busy, nowNanos).heavyNanos()).isPositive();
-    }
-
-    @Test
-    void aCorePrefersTheShapeThatItLastRanButPassesNoTaskOften() {
-        for (int i = 0; i < CORES; i++) {
-            add(Team.NOBODY, Priority.NORMAL, 1);
-        }
-        RunQueue.Claim<Task> last = grant().getFirst();
-        add(Team.NOBODY, Priority.NORMAL, 2);
-        List<Integer> shapes = new ArrayList<>();
-        for (int i = 0; i < 5; i++) {
-            add(Team.NOBODY, Priority.NORMAL, 1);
-            queue.release(last, nowNanos);
-            last = grant().getFirst();
-            shapes.add(last.thread().shape());
-        }
-        assertThat(shapes).containsExactly(1, 1, 1, 1, 2);
     }
 }
