@@ -78,6 +78,7 @@ Every entry is listed below by subject, with the earlier or more basic ones firs
 - [One exchange](one-exchange.md)
 - [The tail](tail-latency.md). *Partly reversed: its pings were replaced in [peer-health](peer-health.md).*
 - [Light joins: the fixed cost, and what happens near saturation](light-joins.md). *Partly reversed: its pacer was replaced in [scheduler](scheduler.md).*
+- [Prepared plans and programs](prepared-programs.md)
 - [One scheduler, and admission at the door](scheduler.md)
 - [A share of the cores for each team](team-shares.md)
 - [A reload yields to dashboards](writer-shares.md)
@@ -126,6 +127,7 @@ Every entry is listed below by subject, with the earlier or more basic ones firs
 - [Sets of three nodes, and how many groups](replica-sets.md)
 - [Keeping the sets through growth and a zone's loss](lasting-sets.md)
 - [More replicas, as learners](learners.md)
+- [Small indices on every coordinator](guests.md)
 - [Splitting a group](splitting-groups.md). *Built, and left out.*
 - [Forming a cluster](forming-a-cluster.md)
 

@@ -33,7 +33,6 @@ final class TeamQueue<T> {
     /** For each heavy level, the time that it has had, divided by its share. The least goes next. */
     private final long[] weightedNanos = new long[LEVELS];
 
-
     TeamQueue(Team team) {
         this.team = team;
         for (int level = LIGHT; level < LEVELS; level++) {

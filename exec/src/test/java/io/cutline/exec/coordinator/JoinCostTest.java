@@ -51,17 +51,19 @@ class JoinCostTest {
     void aStatementThatRunsAgainCostsTwoCallsAndNoPlanning() throws IOException {
         // However slow the machine, its runs count as brief.
         try (var _ = Tuning.apply(Tuning.of(Map.of("run_history.brief_runs", 0), _ -> false));
-                TestCluster cluster = new TestCluster(folder, TestCluster.SETTINGS.with(KeyNumbering.ON), ProjectionMode.ON)) {
+                TestCluster cluster =
+                        new TestCluster(folder, TestCluster.SETTINGS.with(KeyNumbering.ON), ProjectionMode.ON)) {
             fill(cluster, "few", KEYS);
             fill(cluster, "many", 40 * KEYS);
             Expr below = Exprs.compare(Op.LT, new Expr.Ref(1, Type.INTEGER), new Expr.Param(0, Type.INTEGER));
-            Plan few = new Plan.Scan("few", Lists.map(Plans.MAPPING.fields(), Mapping.Field::column), below, List.of(0, 1));
+            Plan few = new Plan.Scan(
+                    "few", Lists.map(Plans.MAPPING.fields(), Mapping.Field::column), below, List.of(0, 1));
             Plan plan = Plans.count(Plans.join(Kind.INNER, Plans.scan("many", 40 * KEYS), few));
             cluster.network.watchRequests((_, _) -> senders.add(Thread.currentThread()));
 
             List<Cost> costs = new ArrayList<>();
             // While the machine is slow, scans spread over more nodes.
-for (int run = 0; run < RUNS || (run < 20 * RUNS && least(costs, Cost::calls) > 2); run++) {
+            for (int run = 0; run < RUNS || (run < 20 * RUNS && least(costs, Cost::calls) > 2); run++) {
                 costs.add(costOf(cluster, plan, 10 + run % 5));
             }
 
@@ -73,7 +75,12 @@ for (int run = 0; run < RUNS || (run < 20 * RUNS && least(costs, Cost::calls) > 
     }
 
     private Cost costOf(TestCluster cluster, Plan plan, long keys) {
-        var query = new Engine.Query(plan, List.of(new Expr.Literal(Type.INTEGER, keys)), cluster.indices(), cluster.cut(), Engine.DynamicFilterMode.AUTO);
+        var query = new Engine.Query(
+                plan,
+                List.of(new Expr.Literal(Type.INTEGER, keys)),
+                cluster.indices(),
+                cluster.cut(),
+                Engine.DynamicFilterMode.AUTO);
         long reused = cluster.count("cutline.programs", "plan", "reused");
         senders.clear();
         long before = THREADS.getTotalThreadAllocatedBytes();
@@ -85,7 +92,9 @@ for (int run = 0; run < RUNS || (run < 20 * RUNS && least(costs, Cost::calls) > 
         assertThat(rows).containsExactly(List.of(40 * keys));
         return new Cost(
                 senders.size(),
-                senders.stream().filter(sender -> !sender.equals(Thread.currentThread())).count(),
+                senders.stream()
+                        .filter(sender -> !sender.equals(Thread.currentThread()))
+                        .count(),
                 cluster.count("cutline.programs", "plan", "reused") > reused ? 0 : 1,
                 bytes);
     }
@@ -97,6 +106,10 @@ for (int run = 0; run < RUNS || (run < 20 * RUNS && least(costs, Cost::calls) > 
 
     private static void fill(TestCluster cluster, String index, int rows) throws IOException {
         cluster.create(index, Plans.MAPPING, 3, 65_000);
-        cluster.load(index, LongStream.range(0, rows).mapToObj(n -> List.<Object>of("k" + n % KEYS, n)).toList());
+        cluster.load(
+                index,
+                LongStream.range(0, rows)
+                        .mapToObj(n -> List.<Object>of("k" + n % KEYS, n))
+                        .toList());
     }
 }
