@@ -52,3 +52,8 @@ No command was added. `drain` already says that a node will not return.
 
 It ran once, with all twelve on three cores, 60,000 orders, six joins a second and an outage of 40 s at `--rebuild-after=10s`. Growth ended in four sets with ten shards on each node, the leader's log shows no replica moved in the outage, the sets were the same afterwards, and none of 1,463 joins failed or was wrong.
 Its times say nothing: p99 was 203 ms on six nodes, 1,697 while six more started on the same cores, 271 without the zone and 349 at its return. The script said `BUG`, since it took the unnamed node of a silent replica for a newcomer. That is mended.
+
+## The refusals at a zone's return, at real size
+
+They are still unexplained. In `results/full-size.txt` the machines were busier at the return than without the zone (a median of 67% against 57%), and the p99 of bulks rose from 1.5 s to 2.5. That outage lasted 32 s, so no replica was moved, and placement was not the cause.
+Sixteen nodes that catch up and warm up at once are the likely one. Twelve small processes did not show it.

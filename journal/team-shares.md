@@ -54,3 +54,5 @@ The scheduler gives a panel its core at once, but the threads for the network, t
 For two minutes after a fault a query could take its cut, wait 6 s or more for its turn, and not be refused ([bug 59](bugs/59-returning-node-near-capacity.md#waiting-out-a-fault), last at 5e5e9305). That kept promise 6 for loads that the remaining nodes could not bear, by breaking promise 9, and it kept a flood beside a fault waiting too.
 `UsualLoad`, a ticket's turn and a lane's overrun are deleted. In `RecoveryBacklogTest`, nodes that are slowed 1.6 times for 20 s refuse nothing at 55% of their usual capacity. At 80% they refuse the excess within 2 s, and p99 stays under 3 s, where answers took up to 9.
 So a cluster that runs above what it can bear without a node now gets refusals when it loses one.
+
+**The cost.** The simulated case that must refuse nothing went from 80% of capacity to 55%. `returning_node_slows_the_others.py slowed` had 246 failures before that exception and none with it, so it is again listed as expected to fail. It was not run again.
