@@ -9,7 +9,6 @@ import io.cutline.shard.ScanSpec;
 import io.cutline.shard.join.IndexJoin;
 import io.cutline.shard.numbering.Numberings;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -34,13 +33,6 @@ public record NumberedJoin(
     private static final int MOST_SIDES = 4;
     /** So that a long nest of joins is planned in a time that grows only by its length. */
     private static final int MOST_STEPS_BEFORE = 24;
-
-    // An origin of fewer is scanned about as soon as its classes are selected.
-    private static final int LEAST_SHARDS_FOR_CLASSES = 8;
-    private static final int LEAST_DOCUMENTS_FOR_CLASSES = 10_000;
-
-    /** A column with no more is sure to be a part of a class, if workers have room. */
-    private static final int FEW_VALUES = 256;
 
     /** A semi or anti join of the driving table, and the steps that take its rows. */
     public record Existence(boolean keepsMatched, List<Step> steps) {}
@@ -183,32 +175,9 @@ public record NumberedJoin(
             PhysicalPlan plan, Pipeline.Scan scan, List<Candidate> chosen, PhysicalPlanner.Counts facts) {
         Candidate driver = chosen.getFirst();
         double share = share(plan, driver.probe.table());
-        return (chosen.size() > 1 || driver.rows >= Costs.NUMBERED_KEYS || suitsClasses(driver, facts))
+        return (chosen.size() > 1 || driver.rows >= Costs.NUMBERED_KEYS)
                 && scan.keys().stream().allMatch(key -> share(plan, key.table()) >= share)
                 && isNearlyUnique(driver.origin, driver.key(), driver.rows, facts);
-    }
-
-    /** Classes cost the same for few keys as for many, and spare their origin a scan of each of its shards. */
-    private static boolean suitsClasses(Candidate side, PhysicalPlanner.Counts facts) {
-        Estimate size = side.origin.estimate().orElse(null);
-        if (size == null
-                || size.shards() < LEAST_SHARDS_FOR_CLASSES
-                || size.documents() < LEAST_DOCUMENTS_FOR_CLASSES) {
-            return false;
-        }
-        ScanSpec spec = side.origin.spec();
-        BitSet used = Exprs.columns(spec.filter());
-        spec.output().stream()
-                .filter(column -> !spec.columns().get(column).equals(side.key()))
-                .forEach(used::set);
-        return side.origin.keys().isEmpty()
-                && used.stream()
-                        .mapToObj(spec.columns()::get)
-                        .allMatch(column -> Numberings.canNumber(column)
-                                && !column.isId()
-                                && facts.statistics(side.origin.index(), column, size.documents())
-                                                .most()
-                                        <= FEW_VALUES);
     }
 
     /** The scan gives a row for each member with its key. Where those are many, a hash join can aggregate or search first. */
