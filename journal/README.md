@@ -64,6 +64,8 @@ Every entry is listed below by subject, with the earlier or more basic ones firs
 - [Numbers for keys, on which replicas agree](join-index-numbers.md)
 - [The join index on a worker: slabs](join-index-layout.md)
 - [Joins by numbers, in the engine](join-index-engine.md)
+- [A set of keys as classes](class-sets.md)
+- [Ten times the keys](ten-times-the-keys.md)
 - [Scanning the join index for less](join-index-scan.md)
 - [Saving join indices](join-index-files.md)
 - [What changes between two sets of replicas and sixteen](sixteen-sets.md)

@@ -104,7 +104,8 @@ final class NumberedScans {
                 origin.spec().columns(),
                 origin.spec().output());
         int demand = demandOf(kind);
-        if (demand > 0) {
+        // Some shards may have answered by numbers only because others were still waiting for their first.
+        for (int tries = demand > 0 ? 2 : 0; tries > 0; tries--) {
             var asked = new ByNumbers.Select(key, Optional.empty(), true);
             List<Selection> selections = ask(origin, asked, List.of(), shown, List.of(), context, giveUp(origin));
             selections.removeIf(selection ->
@@ -117,7 +118,9 @@ final class NumberedScans {
                 byClasses.add(kind);
                 return members.get();
             }
-            scans.coordinator().tries().classes().noteDeclined(kind);
+            if (tries == 1) {
+                scans.coordinator().tries().classes().noteDeclined(kind);
+            }
             reports.stream()
                     .filter(report -> report.scan.equals(shown.source()))
                     .forEach(ScanReport::decline);

@@ -184,7 +184,9 @@ final class ScanRun {
         }
         KeySet.Receivers receivers = scans.receiversOf(scan);
         return receivers.documents() / receivers.workers() >= MANY_PINNED_DOCUMENTS.value()
-                && scan.keys().stream().noneMatch(key -> scan.spec().columns().get(key.column()).isId());
+                && scan.keys().stream()
+                        .noneMatch(
+                                key -> scan.spec().columns().get(key.column()).isId());
     }
 
     private boolean canGroupFirst(int table) {

@@ -70,24 +70,22 @@ final class ClassTable implements KeyClasses {
         return broken;
     }
 
-    /** Takes in the changes that follow on a shard's last write. For one thread at a time. If it throws, the table is of no more use. */
+    /** Takes in the changes that follow on a shard's last write. For one thread at a time. If it throws half way, the table is broken. */
     void add(int shard, ClassChanges changes) {
-        boolean whole = false;
-        try {
-            int[] keys = ids.intern(changes.keys());
-            writing(() -> {
-                broken = true;
+        int[] keys = ids.intern(changes.keys());
+        writing(() -> {
+            boolean whole = false;
+            try {
                 apply(shard, changes, keys, classes.intern(changes.classes(), keys.length));
                 long[] reached = seqNos.clone();
                 reached[shard] = changes.throughSeqNo();
                 seqNos = reached;
                 position = log.end();
-                broken = false;
-            });
-            whole = true;
-        } finally {
-            broken = !whole;
-        }
+                whole = true;
+            } finally {
+                broken = broken || !whole;
+            }
+        });
     }
 
     private void apply(int shard, ClassChanges changes, int[] keys, int[] classOfChange) {
