@@ -1,5 +1,6 @@
 package io.cutline.exec.coordinator;
 
+import io.cutline.core.knob.Tuning;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.core.data.Column;
@@ -185,6 +186,36 @@ class ClassJoinTest {
         }
         assertThat(IntStream.of(byClasses)).doesNotContain(0);
         cluster.awaitIdle();
+    }
+
+    /** A small index gets running sums, bounds and several slabs only with its knobs turned so. */
+    @Test
+    void storedSumsAndBoundsGiveTheReferencesRowsWhileBothSidesChange() throws IOException {
+        Map<String, Integer> knobs = Map.of(
+                "wanted_sums.least_asks", 1,
+                "slab_morsels.many_rows", 1,
+                "slab_morsels.heaviest_keys", 1,
+                "cells.least_rows_of_section", 1,
+                "slab_counts.rows_per_small_slab", 16,
+                "slabs.few_worn_slots", 8,
+                "indexed_join.many_members", 1);
+        try (Tuning.Applied _ = Tuning.apply(Tuning.of(knobs, _ -> false))) {
+            start(TestCluster.SETTINGS.with(KeyNumbering.ON), (_, store) -> store.joinIndices());
+            for (int i = 0; i < 90; i++) {
+                Expr amounts = compare(i % 2 == 0 ? Op.GE : Op.LT, new Expr.Ref(2, Type.INTEGER), random.nextLong(100));
+                Plan facts = new Plan.Scan("facts", columnsOf(FACTS), amounts, List.of(0, 1, 2));
+                check(
+                        switch (i % 5) {
+                            case 0 -> Plans.count(Plans.join(Kind.ANTI, some("sellers"), facts));
+                            case 1 -> ofShape(6);
+                            case 2 -> ofShape(2);
+                            default -> totals(Plans.join(Kind.INNER, facts, some("sellers")), 4);
+                        });
+                change(i % 3 == 0 ? "sellers" : "facts", random.ints(3, 0, KEYS + 30));
+            }
+            assertThat(cluster.count("cutline.joins.by_classes")).isPositive();
+            cluster.awaitIdle();
+        }
     }
 
     /** No row has grade 0 any more, but its class is still among those that pass. */
