@@ -1,6 +1,5 @@
 package io.cutline.exec.coordinator;
 
-import io.cutline.core.knob.Tuning;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.core.data.Column;
@@ -12,6 +11,7 @@ import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.Op;
 import io.cutline.core.expr.SortKey;
+import io.cutline.core.knob.Tuning;
 import io.cutline.core.memory.MemoryAccount;
 import io.cutline.exec.Execution;
 import io.cutline.exec.exchange.Branching;

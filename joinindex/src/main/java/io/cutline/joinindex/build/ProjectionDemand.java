@@ -75,7 +75,7 @@ final class ProjectionDemand {
     /** Extents that are older may name epochs that have ended. */
     private static final int TICKS_TOLD = 5;
 
-    /** A large build that scans wait for takes a thread for so many rows. It leaves half the cores, or for a join index only one. */
+    /** A large build that scans wait for takes a thread for so many rows. It leaves half the cores, or only one for a join index that does not serve. */
     private static final int ROWS_PER_THREAD = 1 << 20;
 
     private static final int MOST_THREADS = 16;
@@ -489,7 +489,7 @@ final class ProjectionDemand {
         return Math.clamp(
                 rows / ROWS_PER_THREAD,
                 1,
-                Math.clamp(learner != null && large ? cores - 1 : cores / 2, 1, MOST_THREADS));
+                Math.clamp(learner != null && large && !keeper.serves() ? cores - 1 : cores / 2, 1, MOST_THREADS));
     }
 
     private boolean isWorthBuilding(long rows) {

@@ -462,12 +462,14 @@ final class ProjectionMaintainer {
         return kept.plan(List.of(), wanted.aids(), checkpoint);
     }
 
-    /** Whether it follows several epochs that the origin will soon drop, or is far behind the classes. Joins are then slow. */
+    /** Whether it follows several epochs that the origin will soon drop, is far behind the classes, or awaits a new layout. Joins are then slow. */
     boolean lagsBehindOrigin() {
         KeyOrder order = order();
         return projection()
                 .filter(kept -> kept.numbers().notFollowed(order.numberings()).size() > MOST_LAGGING_SHARDS
-                        || order.classes().map(kept.slabs().homes()::lagBehind).orElse(0L) > MOST_LAGGING_CHANGES)
+                        || kept.slabs().homes().lagsBy(order, MOST_LAGGING_CHANGES)
+                        || (workshop.tick() >= layoutKeptUntilTick
+                                && kept.slabs().homes().isScatteredFor(order)))
                 .isPresent();
     }
 

@@ -3,6 +3,7 @@ package io.cutline.joinindex.slab;
 import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.knob.Knob;
 import io.cutline.shard.join.KeyIds;
+import java.lang.ref.WeakReference;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -45,6 +46,9 @@ public final class Homes {
     private final GrowingBits copied = new GrowingBits();
 
     private long mostCopies;
+
+    /** Classes that it does not follow, since they lie scattered here. Their keys are sooner found by numbers. */
+    private volatile WeakReference<KeyClasses> scattered = new WeakReference<>(null);
 
     /** Empty while it follows classes. */
     private volatile Map<LearntNumbers, Shortcuts> shortcuts = Map.of();
@@ -262,7 +266,7 @@ public final class Homes {
     }
 
     /** How many changes of these classes it has yet to take in. All, if it does not follow them. */
-    public long lagBehind(KeyClasses classes) {
+    private long lagBehind(KeyClasses classes) {
         return listing()
                 .filter(own -> own.classes.equals(classes) && own.folded() >= classes.oldestPosition())
                 .map(own -> classes.position() - own.folded())
@@ -271,7 +275,7 @@ public final class Homes {
 
     /** Lists each member under its class as of now, if the order has classes. No row moves. */
     public void follow(KeyOrder order, Runnable checkpoint) {
-        KeyClasses classes = order.classes().orElse(null);
+        KeyClasses classes = usableClassesOf(order).orElse(null);
         boolean folds = classes != null && lagBehind(classes) != Long.MAX_VALUE;
         for (long end = folds ? classes.position() : 0; folds && listing.folded() < end; folds = listing != null) {
             checkpoint.run();
@@ -290,9 +294,23 @@ public final class Homes {
         }
         if (!folds && classes != null) {
             shortcuts = Map.of();
-            Listing fresh = Listing.of(this, classes, checkpoint);
-            change(() -> listing = fresh);
+            Listing.of(this, classes, order.keys() < FEW_KEYS.value(), checkpoint)
+                    .ifPresentOrElse(fresh -> change(() -> listing = fresh), () -> {
+                        scattered = new WeakReference<>(classes);
+                        follow(order, checkpoint);
+                    });
         }
+    }
+
+    private Optional<KeyClasses> usableClassesOf(KeyOrder order) {
+        return order.classes().filter(classes -> !classes.equals(scattered.get()));
+    }
+
+    /** Whether it is more than so many changes behind classes that it could follow. */
+    public boolean lagsBy(KeyOrder order, long changes) {
+        return usableClassesOf(order)
+                .filter(classes -> lagBehind(classes) > changes)
+                .isPresent();
     }
 
     /** A listing that fails half way is given up. */
@@ -307,7 +325,7 @@ public final class Homes {
 
     /** Whether {@link #follow} has anything to do. */
     public boolean lagsBehind(KeyOrder order) {
-        return order.classes()
+        return usableClassesOf(order)
                 .map(classes -> lagBehind(classes) > 0)
                 .orElseGet(() -> listing != null || lacksShortcuts(order));
     }
@@ -336,9 +354,7 @@ public final class Homes {
             return false;
         }
         if (order.classes().isPresent()) {
-            return listing()
-                    .filter(own -> own.classes.equals(order.classes().get()) && own.isScattered())
-                    .isPresent();
+            return usableClassesOf(order).isEmpty();
         }
         double apart = shareApart(order);
         leastApart = Math.min(leastApart, apart);

@@ -35,7 +35,6 @@ final class Listing {
     private int[] mainSlabs = {};
 
     private volatile long folded;
-    private boolean scattered;
 
     private Listing(Homes homes, KeyClasses classes) {
         this.homes = homes;
@@ -45,8 +44,12 @@ final class Listing {
         folded = classes.position();
     }
 
-    /** Lists the slots where they lie, whatever their order, and adds those that members lack. */
-    static Listing of(Homes homes, KeyClasses classes, Runnable checkpoint) {
+    /**
+     * Lists the slots where they lie, whatever their order, and adds those that members lack.
+     *
+     * @return empty if classes are spread over many slabs, which sorting each cannot mend, unless {@code evenIfScattered}
+     */
+    static Optional<Listing> of(Homes homes, KeyClasses classes, boolean evenIfScattered, Runnable checkpoint) {
         Listing listing = new Listing(homes, classes);
         BitSet done = new BitSet();
         IntObjectHashMap<IntArrayList> unlisted = new IntObjectHashMap<>();
@@ -54,13 +57,15 @@ final class Listing {
             checkpoint.run();
             listing.listSlots(slab, done, unlisted);
         }
-        listing.survey();
+        if (listing.surveyFindsScattered() && !evenIfScattered) {
+            return Optional.empty();
+        }
         KeyOrder.paced(classes.keys(), checkpoint, id -> {
             if (!done.get(id)) {
                 listing.relist(id);
             }
         });
-        return listing;
+        return Optional.of(listing);
     }
 
     /** @param unlisted for each key with several members, the classes of those that have no slot yet */
@@ -114,7 +119,7 @@ final class Listing {
     }
 
     /** Finds each class's main slab, and whether they are scattered. */
-    private void survey() {
+    private boolean surveyFindsScattered() {
         int[] largest = new int[classes.classCount()];
         mainSlabs = new int[largest.length];
         long sortedCells = 0;
@@ -132,12 +137,7 @@ final class Listing {
             }
         }
         long present = Arrays.stream(largest).filter(size -> size > 0).count();
-        scattered = sortedCells > CELLS_PER_CLASS * present + cells.length + slots / SLOTS_PER_SMALL_CELL;
-    }
-
-    /** Whether classes were spread over many slabs when it was made. Sorting each slab cannot mend that. */
-    boolean isScattered() {
-        return scattered;
+        return sortedCells > CELLS_PER_CLASS * present + cells.length + slots / SLOTS_PER_SMALL_CELL;
     }
 
     long folded() {

@@ -42,6 +42,11 @@ public final class Slabs implements AutoCloseable {
     private static final int SLOTS_PER_WORN = 128;
 
     private static final int FEW_SLOTS_PER_WORN = 4;
+
+    /** A burst that leaves so many, and one more in this many, slows every scan too much to wait for a rest. */
+    private static final int MANY_WORN_SLOTS = 2048;
+
+    private static final int SLOTS_PER_WORN_IN_BURST = 64;
     private static final Knob FEW_WORN_SLOTS = new Knob("slabs.few_worn_slots", 64, 1);
 
     /** Keys stop moving into a slab until it has been merged, once their rows take one part in this many of the budget for columns. */
@@ -250,7 +255,10 @@ public final class Slabs implements AutoCloseable {
         int allowed = FEW_WRITES
                 + Math.min(rows / ROWS_PER_WRITE, rested ? MANY_WRITES + rows / ROWS_PER_FURTHER_WRITE : rows);
         int slots = homes.slots(number).size();
-        return homes.wear(number) >= FEW_WORN_SLOTS.value() + slots / (rested ? SLOTS_PER_WORN : FEW_SLOTS_PER_WORN)
+        int worn = rested
+                ? slots / SLOTS_PER_WORN
+                : Math.min(slots / FEW_SLOTS_PER_WORN, MANY_WORN_SLOTS + slots / SLOTS_PER_WORN_IN_BURST);
+        return homes.wear(number) >= FEW_WORN_SLOTS.value() + worn
                 || !slab.columns().equals(rewrite.columns())
                 || hasStrangers(slab, rewrite.settled())
                 || (view.writes() >= allowed

@@ -188,7 +188,7 @@ class ClassLayoutTest {
     }
 
     @Test
-    void classesByOtherColumnsAreServedAtOnceAndAskForANewLayout() {
+    void classesThatLieScatteredAreDeclinedAndAskForANewLayout() {
         RandomGenerator random = new SplittableRandom(1);
         try (ModelledSlabs model = new ModelledSlabs(random, 20_000, 50, 8, 20_000)) {
             model.origin = new PlainClasses(
@@ -198,7 +198,8 @@ class ClassLayoutTest {
                     50);
             model.follow(() -> {});
 
-            assertThat(model.check(random, () -> {})).isTrue();
+            assertThat(model.slabs.homes().listing()).isEmpty();
+            assertThat(model.slabs.homes().lagsBehind(model.order())).isFalse();
             assertThat(model.slabs.homes().isScatteredFor(model.order())).isTrue();
         }
     }
