@@ -35,6 +35,9 @@ public final class ClassFollower {
     /** After so many, the replicas are taken no longer to have the changes that the table lacks. */
     private static final int MOST_FAILED_ROUNDS = 5;
 
+    /** The first load of a large origin takes a minute, in which sets may have asked for more columns. And one may fail. */
+    private static final int MOST_FIRST_LOADS = 3;
+
     private static final int LEAST_TICKS_BETWEEN_LOADS = 2;
     private static final int MOST_TICKS_BETWEEN_LOADS = 120;
 
@@ -77,7 +80,9 @@ public final class ClassFollower {
 
     private long nextLoadTick;
     private int ticksBetweenLoads = LEAST_TICKS_BETWEEN_LOADS;
-    private boolean hasFailed;
+
+    /** How many more loads may end before rows are laid out by whatever it has. At 0 it has started. */
+    private int firstLoadsLeft = MOST_FIRST_LOADS;
 
     public ClassFollower(Origin origin, Host host) {
         this.origin = origin;
@@ -89,11 +94,13 @@ public final class ClassFollower {
         return Optional.ofNullable(current).map(TablePoller::table);
     }
 
-    /** Whether its first classes are about to come. */
+    /** Whether the classes that rows should first lie by are about to come. */
     public synchronized boolean isStarting() {
-        return current == null
-                && !hasFailed
-                && (loading != null || (newest != null && wantedColumns().isPresent()));
+        return firstLoadsLeft > 0 && (loading != null || isLoadWanted() || (current == null && host.tick() < nextLoadTick));
+    }
+
+    private boolean isLoadWanted() {
+        return newest != null && wantedColumns().isPresent();
     }
 
     /** Counts a set toward the choice of columns, and sets about being able to serve such. */
@@ -217,7 +224,7 @@ public final class ClassFollower {
 
     /** Empty if the table is as good as a new one would be. */
     private Optional<List<Column>> wantedColumns() {
-        List<Column> columns = demand.after(currentColumns());
+        List<Column> columns = demand.after(firstLoadsLeft > 0 ? List.of() : currentColumns());
         boolean isGood = current != null
                 && columns.equals(currentColumns())
                 && current.table().subject().history() >= newest.history()
@@ -250,6 +257,7 @@ public final class ClassFollower {
 
     private synchronized void finishLoad(Optional<ClassTable> table) {
         loading = null;
+        firstLoadsLeft = Math.max(0, firstLoadsLeft - 1);
         if (table.isEmpty()) {
             demand.forgetBeyond(currentColumns());
             noteFailure();
@@ -261,10 +269,12 @@ public final class ClassFollower {
         if (newest != null && newest.history() == table.get().subject().history()) {
             current.noteCut(newest.cutSeqNos());
         }
+        if (!isLoadWanted() || newest.writes() < MANY_WRITES) {
+            firstLoadsLeft = 0;
+        }
     }
 
     private void noteFailure() {
-        hasFailed = true;
         nextLoadTick = host.tick() + ticksBetweenLoads;
         ticksBetweenLoads = Math.min(MOST_TICKS_BETWEEN_LOADS, 2 * ticksBetweenLoads);
     }
