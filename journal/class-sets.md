@@ -88,6 +88,15 @@ An epoch now ends only to keep its tail short: after writes to 14 to 21% of its 
 The price is at the origin, whose tail takes about 30 bytes a write by arithmetic, or 6 MB a shard, and in sets of numbers, which grow with it: `idle` went from 5 kB to 71 in the first hour.
 A changed order stays for half an hour. With two filters taking turns, `NumberingTest` had four epochs without that rule, and has two.
 
+## What went wrong at the real size
+
+The first run with 60 million suppliers was slower than the build before: 58 CPU-ms a join against 25.6. The join index had been built before any set of classes had reached its worker, so its rows lay by numbers.
+We found three causes by reading, and did not repeat the run between them.
+
+- While the shards got their first numbers, those that were ready answered by numbers and the last by classes. The mixture made the join go by numbers. It now asks once more.
+- The first load of classes takes a minute, and was by the columns of the first set alone. The build now waits for up to three loads, until no more columns are wanted. `ClassFollowerTest` failed without that.
+- A table counted as broken for the moment of each change, so that upkeep could drop it in a burst. No test shows that race.
+
 ## Tried or planned, and dropped
 
 - **Classes for sets of under 128 keys,** which go by keys. On `standard` it changed neither the share of joins by classes nor their CPU (2.7 and 3.0 ms without, 2.8 to 3.0 with). It is in commit 57906b58.

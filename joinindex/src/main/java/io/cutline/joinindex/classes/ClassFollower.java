@@ -96,7 +96,8 @@ public final class ClassFollower {
 
     /** Whether the classes that rows should first lie by are about to come. */
     public synchronized boolean isStarting() {
-        return firstLoadsLeft > 0 && (loading != null || isLoadWanted() || (current == null && host.tick() < nextLoadTick));
+        return firstLoadsLeft > 0
+                && (loading != null || isLoadWanted() || (current == null && host.tick() < nextLoadTick));
     }
 
     private boolean isLoadWanted() {
