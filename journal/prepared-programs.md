@@ -41,7 +41,7 @@ Two nodes without replicas shared four cores of a busy machine, with no writes. 
 | `helpdesk` at a quarter, full | 2.70 to 2.06 | 1,113 to 1,436 | |
 | `helpdesk` at a quarter, 200 a second | 3.64 to 2.92 | | 20.0 to 17.8 |
 
-Two clusters of one build differed by 5 to 8%, so the gain on `standard` is between 7 and 15%. Planning fell from 3.0% to 0.8%.
+Before the change, those two clusters differed by 5 to 8%, so the gain on `standard` is between 7 and 15%. Planning fell from 3.0% to 0.8%.
 The aims were 5,000 joins a second on the reference set-up and 0.4 CPU-ms for a further call. Neither was measured.
 
 `JoinCostTest` holds a join to its calls, its hand-overs between threads and the bytes that it allocates.
@@ -54,7 +54,8 @@ The aims were 5,000 joins a second on the reference set-up and 0.4 CPU-ms for a 
 
 ## What is left
 
-With the layout by classes, a join on `standard` cost 3.3 CPU-ms at saturation. Kernels were still half of that, and opening the join index's scanner alone 11%. Threads and sockets took 15%, and codecs 9%.
+With the layout by classes, a join on `standard` cost 3.3 CPU-ms at saturation. Kernels were still half of that, and finding the keys' members in the join index about 7%. Threads and sockets took 15%, and codecs 9%.
+With literals inline it cost 3.5, and plans were reused as often, as they were over HTTP.
 
 ## Not tried
 
