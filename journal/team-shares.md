@@ -47,7 +47,9 @@ Answers are counted by the mean cost of their kind, so the last column can pass 
 
 `steady_p99.py analysts`, with three nodes of one core and the clients all on three cores of a busy machine. 64 clients of another team got 76 to 87% of the idle cores, and no panel was refused.
 **But p99 rose 4.5 to 8.9 times, where it was to double at most:** from 33 to 298 ms before guesses 2 to 4 were mended, and then from 39 to 282 on the analysts' first queries and from 30 to 137 on later ones. The median went from 7 to 19 ms.
-The scheduler gives a panel its core at once, but the threads for the network, the collector and the clients wait for the system's. We did not tell those apart.
+On one node of three cores it went from 10 to 130 ms, and then from 13 to 52. The JVM's longest pauses were 59 and 46 ms in those phases, against 11 to 17 without the analysts. So **the collector, whose pauses no share divides, is probably most of what is left.** Heavy queries would have to allocate less.
+
+The fault check kept every promise that it judged through a kill and a pause (seed 6101, without its timing). Its flood of queries could not be staged on those cores, with this build or with 09c368c4: none of its queries ended in time. So floods were only simulated.
 
 ## No waiting out a fault
 

@@ -31,7 +31,7 @@ So a share is a number of writes, and not of CPU. That is crude: a write costs a
 
 No panel was refused or wrong in the last two rows, and the feed's bulks took at most 0.4 s, where beside the hot shard they had taken 0.9 to 1.7.
 
-**Both targets are missed here.** p99 was to double at most, and rose 2.9 and 4.8 times. The reload was to get most of the idle cores, and got under half. One bulk keeps all three cores busy for tens of milliseconds, whatever the rate. With more cores than groups that should matter less, which was not measured.
+**Both targets are missed here.** p99 was to double at most, and rose 2.9 and 4.8 times. The reload was to get most of the idle cores, and got under half. One bulk keeps all three cores busy for tens of milliseconds, whatever the rate. On one node of three cores it was no better: 21,000 writes a second, and a p99 of 37 ms for 11, with pauses of the JVM of up to 39.
 
 The second row is kinder to the dashboards, but a wait of 4 s would break the check of promise 9, which allows a flood 4 s in all. With 2 s, 64 clients get 16,000 writes a second through whatever the cores say.
 
