@@ -1,6 +1,7 @@
 """Random panels for join_check.py, in SQL that SQLite reads too. `{name}` is a hole that each use fills afresh."""
 
 import random
+import re
 from collections.abc import Callable
 from typing import Any
 
@@ -47,11 +48,16 @@ COLUMNS = "o.cents; o.at; o.state; o.code; o.note; o.qty; s.title; s.zone; s.sta
 KEYS = "o.code = s.code; " * 8 + "o.num = s.num; o.num = s.num; o.code = s.code AND o.num = s.num; o.num + 1 = s.num"
 
 
+MANY_VALUES = re.compile(r"s\.(staff|title|_id)|\.num|o\.note|DISTINCT|\|\|")
+
+
 def panel(lot: random.Random) -> str:
-    """A query whose rows are determined. Their order is too, if it has a LIMIT."""
+    """A query whose rows are determined. Their order is too, if it has a LIMIT. Most are plain, and so suit sets of classes."""
+    is_plain = lot.random() < 0.6
 
     def some(choices: str, count: int = 1) -> str:
-        return ", ".join(dict.fromkeys(choice.strip() for choice in lot.sample(choices.split(";"), count)))
+        allowed = [choice.strip() for choice in choices.split(";") if not (is_plain and MANY_VALUES.search(choice))]
+        return ", ".join(dict.fromkeys(lot.sample(allowed, count)))
 
     def order(by: str) -> str:
         return f"{by} {lot.choice(['DESC NULLS FIRST', 'DESC NULLS LAST'] * 2 + ['NULLS LAST', 'NULLS FIRST'])}"
@@ -62,7 +68,7 @@ def panel(lot: random.Random) -> str:
         sums = "count(*), sum(o.cents)"
     inner = f"sales o JOIN stores s ON {key} WHERE {stores} AND {sales}"
     joined = lot.choice(
-        [inner] * 8
+        [inner] * (20 if is_plain else 8)
         + [
             f"sales o LEFT JOIN stores s ON {key} WHERE {sales}",
             f"sales o LEFT JOIN stores s ON {key} AND {stores} WHERE {sales}",
