@@ -26,7 +26,7 @@ SETS = {
     "worst": "full-disks,woken,needless-override,metadata-loss,struck-drain",
     "changes": "snapshot,births,forgotten,snapshot:1,births:1,forgotten:1,tumult,tumult:1",
     "erratic": "dead-disk,frozen-files,frozen-disk-and-log,flaky-disk,resets,few-files,clocks,flaky-disks,resets-all,few-files-all,pause-all,sigterm-all,thin",
-    "own-clocks": "suspend@assembler,suspend@leader,stopping-clock@assembler,stopping-clock@leader,jumping-clock@assembler,jumping-clock@leader",
+    "own-clocks": "suspend@assembler,suspend@leader,stopping-clock@assembler,stopping-clock@leader,jumping-clock@assembler,jumping-clock@leader,stopping-pair",
     "all-clocks": "stopping-clocks,wild-clocks,wild-clocks:1",
     "overload": "heavy-query,stalled-clients,query-flood,write-flood,mixed-flood,cold",
 }

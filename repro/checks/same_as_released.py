@@ -2,6 +2,7 @@
 
     rows      every type of field through scans and joins: as text, binary, COPY and JSON, under several settings
     changes   statements that have run often, after a change of their values, zone, mapping, alias, view or index
+    totals    sums that overflow or are inexact, through each shape of join, often enough for aids to be built
     growth    statements that were brief, and then are huge, slow or fail
 
 Further arguments are flags for this build's nodes."""
@@ -254,6 +255,32 @@ def changes() -> None:
     ask_all("the key changed its type")
 
 
+def totals() -> None:
+    sources = [
+        f"{JOIN} WHERE d.it >= 0",
+        f"{JOIN} WHERE d.sh = 0 AND f.dt > '1970-01-01'",
+        "FROM f LEFT JOIN d ON f.k = d.k AND d.sh = 0",
+        "FROM f LEFT JOIN d ON f.k = d.k AND d.sh = 0 WHERE d.k IS NULL",
+        "FROM f LEFT JOIN d ON f.k = d.k AND d.sh = 0 LEFT JOIN d e ON f.k = e._id WHERE 100 / (f.n + 1) >= 0",
+        "FROM f JOIN d ON (f.it = d.it OR f.it IS NULL AND d.it IS NULL) WHERE d.n < 9",
+    ]
+    pivot = ", ".join(f"sum(CASE WHEN f.sh = {value} THEN X ELSE 0 END)" for value in (0, 1, 2, -32768, 32767))
+    shapes = [
+        "SELECT d.bo, count(X), sum(X), avg(X) ? GROUP BY 1",
+        "SELECT sum(X), count(*) ?",
+        "SELECT d.db, f.bo, sum(X), max(X) ? GROUP BY ROLLUP (1, 2) HAVING d.db <> 0 IS NOT FALSE",
+        f"SELECT d.bo, {pivot} ? GROUP BY 1",
+        "SELECT d.k, sum(X) ? GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 5",
+        "SELECT d.tx, sum(X) ? GROUP BY 1 ORDER BY 2 DESC NULLS LAST, 1 LIMIT 2",
+    ]
+    for turn in range(6):
+        for shape, source, field in itertools.product(shapes, sources, ("f.lg", "f.it", "f.sc")):
+            query = shape.replace("?", source).replace("X", field)
+            compare(query, lambda _, session: session.simple(query), turn % 3)
+        write("f", range(turn, 2000, 30), 10 + turn)
+        write("d", range(turn, 400, 30), 20 + turn)
+
+
 def growth() -> None:
     wide = f"SELECT f.n, d.n, repeat(f.k, $2::int) {JOIN} WHERE f.n < $1"
     failing = f"SELECT f.n, 100 / (f.n - $2::int) {JOIN} WHERE f.n < $1"
@@ -290,6 +317,6 @@ with Cluster(3, "600m", f"-ea {QUICK} {' '.join(sys.argv[2:])}") as new:
         sessions = [Session(old, 0), *(Session(new, node) for node in range(3))]
         make("f", 2000, 1)
         make("d", 400, 2)
-        {"rows": rows, "changes": changes, "growth": growth}[sys.argv[1]]()
+        {"rows": rows, "changes": changes, "totals": totals, "growth": growth}[sys.argv[1]]()
 say(compared, "answers were compared")
 end(*((f"BUG: {len(differences)} answers differ", 1) if differences else ("ok", 0)))

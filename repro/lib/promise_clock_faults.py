@@ -1,7 +1,7 @@
 """The faults of clocks for `promise_check.py --own-clocks`.
 
-Those marked `single` are pauses of one node, so promise 6 applies. The others may cost time. Where every clock may be
-wrong, no node can know a cut's age, which is then not judged. All else is.
+Those marked `single` are pauses of one node, so promise 6 applies. The others may cost time. Where any number of
+clocks may be wrong together, a cut's age is not judged: that is outside the fault model, or the rest of bug 440. All else is.
 """
 
 import time
@@ -49,6 +49,13 @@ class ClockFaults(Faults):
         self.own_clocks[v].run_at(percent / 100)
         self.wait()
         self.own_clocks.mend()
+
+    def stopping_pair(self, v: int, longest_ms: int = 4000) -> None:
+        """One host stops both its guests. Among four nodes or more, their cuts' ages must stay right."""
+        pair = self.now["victims"] = [v, self.lot.choice(self.lab.others(v))]
+        self.now["ageless"] = self.lab.count < 4
+        for _ in self.turns(1):
+            self.own_clocks.suspend(pair, self.span(longest_ms / 1000))
 
     def stopping_clocks(self, v: int, longest_ms: int = 1000) -> None:
         """Several nodes stop together, so their clocks agree with one another."""

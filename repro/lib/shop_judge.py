@@ -25,6 +25,25 @@ def truncate(unit: str, at: str | None) -> str | None:
     return at and (at[:10] if unit == "day" else at[:8] + "01") + "T00:00:00.000Z"
 
 
+class Median(list[int]):
+    def step(self, value: int | None) -> None:
+        self.extend([] if value is None else [value])
+
+    def finalize(self) -> int | None:
+        return sorted(self)[(len(self) - 1) // 2] if self else None
+
+
+def in_sqlite(query: str) -> str:
+    query = query.replace("match(", "has(").replace("$", "?")
+    query = query.replace("percentile_disc(0.5) WITHIN GROUP (ORDER BY ", "median(")
+    query = query.replace("extract(month FROM o.at)", "CAST(substr(o.at, 6, 2) AS INTEGER)")
+    if rollup := re.fullmatch(r"SELECT (\S+), (\S+), (.*) GROUP BY ROLLUP .*", query):
+        a, b, rest = rollup.groups()
+        sets = [f"{a}, {b}, {rest} GROUP BY 1, 2", f"{a}, NULL, {rest} GROUP BY 1", f"NULL, NULL, {rest}"]
+        return " UNION ALL ".join(f"SELECT {each}" for each in sets)
+    return query
+
+
 def comparable(value: Any) -> str:
     """The same for a value of SQLite, of JSON and of PostgreSQL's text."""
     if value in ("t", "f") or isinstance(value, bool):
@@ -44,6 +63,7 @@ class Replay:
         self.editions: dict[str, int] = {}
         self.db.create_function("date_trunc", 2, truncate, deterministic=True)
         self.db.create_function("has", 2, lambda text, word: word in (text or "").split(), deterministic=True)
+        self.db.create_aggregate("median", 1, Median)  # type: ignore[arg-type]
         for table, fields in FIELDS.items():
             columns = ", ".join(f"{name} {AFFINITY.get(kind, 'TEXT')}" for name, kind in fields.items())
             self.db.execute(f"CREATE TABLE {table} (_id TEXT PRIMARY KEY, {columns})")
@@ -81,7 +101,7 @@ class Replay:
             or len(self.editions) > self.db.execute("SELECT count(DISTINCT tbl) FROM sqlite_stat1").fetchone()[0]
         ):
             self.db.execute("ANALYZE")
-        replayed = self.db.execute(answer.query.replace("match(", "has(").replace("$", "?"), answer.params)
+        replayed = self.db.execute(in_sqlite(answer.query), answer.params)
         right, got = ([tuple(map(comparable, row)) for row in rows] for rows in (replayed, answer.rows))
         extra, missing = (collections.Counter(a) - collections.Counter(b) for a, b in ((got, right), (right, got)))
         if got == right or ("LIMIT" not in answer.query and not extra and not missing):

@@ -26,6 +26,7 @@ HOLES: dict[str, Callable[[random.Random], Any]] = {
     "code": lambda lot: f"ké{skewed(lot, 500)}",
     "tier": lambda lot: lot.choice(TIERS),
     "area": lambda lot: lot.choice(AREAS),
+    "month": lambda lot: lot.randint(1, 12),
     "limit": lambda lot: lot.choice([1, 5, 20, 100]),
 }
 OF_STORES = """s.zone = {zone}; s.zone = {zone} AND s.stars >= {stars}; s.zone = {zone} AND s.stars >= {stars}; s.kind = {kind}
@@ -43,7 +44,14 @@ GROUPS = """s.kind; s.kind; s.zone; s.stars; s.live; s.code; s.code; s.title; s.
 SUMS = """count(*); count(*); count(*); sum(o.cents); sum(o.cents); sum(o.cents); sum(o.qty); count(o.cents); count(s.zone); avg(o.qty)
     ; min(o.cents); max(o.cents); max(o.at); min(o.at); min(s.title); max(s.stars); sum(s.staff); count(DISTINCT o.pid)
     ; count(DISTINCT s.code); count(DISTINCT s._id); sum(o.cents) FILTER (WHERE o.state = {state}); sum(o.cents * o.qty)
+    ; percentile_disc(0.5) WITHIN GROUP (ORDER BY o.cents)
     ; sum(CASE WHEN s.live THEN o.cents ELSE 0 END); sum(o.qty * s.staff); count(*) FILTER (WHERE o.at >= {at})"""
+CELLS = """o.state = {state}; o.state IS NULL; o.state <> {state}; extract(month FROM o.at) = {month}; s.zone = {zone}; s.live
+    ; extract(month FROM o.at) IN ({month}, 12) OR o.at IS NULL; o.qty > {month} AND s.kind = {kind}; s.zone IS NULL"""
+PIVOTS = """sum(CASE WHEN ? THEN o.cents END); sum(CASE WHEN ? THEN o.cents ELSE 0 END); count(*) FILTER (WHERE ?)
+    ; sum(CASE WHEN ? THEN 1 ELSE 0 END); max(o.cents) FILTER (WHERE ?); count(CASE WHEN ? THEN o.qty END)"""
+TOTALS = """count(*); sum(o.cents); avg(o.qty); count(o.cents); count(s.code); max(s.stars); sum(s.floors); count(DISTINCT s.kind)
+    ; sum(coalesce(s.floors, 7)); count(*) FILTER (WHERE s.code IS NULL); sum(o.qty) FILTER (WHERE o.state = {state})"""
 COLUMNS = "o.cents; o.at; o.state; o.code; o.note; o.qty; s.title; s.zone; s.stars; s.live; s.staff; s.code"
 KEYS = "o.code = s.code; " * 8 + "o.num = s.num; o.num = s.num; o.code = s.code AND o.num = s.num; o.num + 1 = s.num"
 
@@ -83,8 +91,22 @@ def panel(lot: random.Random) -> str:
     negated, by_sum = lot.choice(["", "NOT"]), some("sum(o.cents); sum(o.cents); count(*); sum(o.qty); max(o.cents)")
     top, first = some("s.code; s.code; s._id; s.title; o.code"), some("o.at; o.at; o.at; o.cents; s.stars")
     rows, page = f"o._id, s._id, {some(COLUMNS, 3)}", "LIMIT {limit}" + lot.choice(["", "", "", " OFFSET 30"])
+    cell, conditions = some(PIVOTS), [some(CELLS), some(CELLS)]
+    pivot = ", ".join(cell.replace("?", lot.choice(conditions)) for _ in range(6))
+    rolled, totals = some("s.kind; s.zone; s.stars; o.state; o.qty; s.floors", 2), some(TOTALS, 3)
+    outer = f"sales o LEFT JOIN stores s ON {key} AND {lot.choice([stores, 'true'])}"
+    outer += lot.choice(["", "", f" LEFT JOIN people p ON o.pid = p.pid AND {some(OF_PEOPLE)}"])
+    outer += f" WHERE {lot.choice([sales, 'true'])} AND "
+    outer += lot.choice(["true"] * 4 + ["s.code IS NULL", "s.zone IS NULL", "(s.live OR o.qty > 3)", "{month} > 4"])
+    label = lot.choice(["s.title", "s.title, s.stars", "s.staff, s.live"])
+    by_label = ", ".join(map(order, [by_sum, *label.split(", ")]))
     return lot.choice(
-        [f"SELECT {groups}, {sums} FROM {joined} GROUP BY {groups}"] * 6
+        [f"SELECT {groups}, {totals} FROM {outer} GROUP BY {groups}"] * 3
+        + [f"SELECT {totals} FROM {outer}"]
+        + [f"SELECT {groups}, {pivot}, count(*) FROM {joined} GROUP BY {groups}", f"SELECT {pivot} FROM {joined}"]
+        + [f"SELECT {rolled}, {sums} FROM {joined} GROUP BY ROLLUP ({rolled})"] * 2
+        + [f"SELECT {label}, {by_sum} FROM {inner} GROUP BY {label} ORDER BY {by_label} {page}"] * 2
+        + [f"SELECT {groups}, {sums} FROM {joined} GROUP BY {groups}"] * 6
         + [f"SELECT {sums} FROM {joined}"] * 2
         + [f"SELECT {rows} FROM {joined} ORDER BY {order(first)}, {order('1')}, {order('2')} {page}"] * 3
         + [f"SELECT {top}, {by_sum} FROM {joined} GROUP BY 1 ORDER BY {order('2')}, {order('1')} {page}"] * 3
