@@ -6,6 +6,7 @@ The known issues that are named here are those of ba9da66c. The scripts are in `
 ## The checks after 5e5e9305
 
 A model that had written none of the product read the fixes that nobody had tried, and then each new mechanism as it landed. All ran on four cores, often beside a build or another run.
+**No record showed a lost write, a wrong row or a torn cut.** Two of three finds came from reading, and one from the new `join_check.py`.
 
 ### What was found
 
@@ -13,7 +14,7 @@ A model that had written none of the product read the fixes that nobody had trie
 | --- | --- | --- | --- | --- |
 | [440](bugs/440-neighbours-stop-together.md) | 5e5e9305 | the judge excused `age_ms` whenever *some* clocks stopped, and a node asks only its quickest peer | Two suspended nodes hid 7.9 s of age. The first fix held among five nodes, and not among four | `neighbours_stop_together` |
 | 441 | 5e5e9305 | 369's fix spares a deleted snapshot's own folder, and not what it borrows | One hidden name destroyed it within its day | `stale_name_frees_what_a_deleted_snapshot_borrows` |
-| 442 | 56e3d604 | none: seed 4 of `join_check.py` | The scan for an `EXISTS` failed on a slab without blocks | |
+| 442 | 56e3d604 | none: seed 4 of `join_check.py` | The scan for an `EXISTS` threw on a slab without blocks. At seed 6 two queries failed for it, beside a kill. The method has since been deleted, with no test of its own | |
 
 ### What held
 
@@ -21,6 +22,7 @@ A model that had written none of the product read the fixes that nobody had trie
 | --- | --- |
 | 366 | 300 random grants and revocations over 12 tables and 11 patterns. Each of the 178 that succeeded had its effect |
 | 370 | An only replica that had been given up, started or woken as its index was deleted, with the later replica wiped or down. Each adoption had its doubt. Neither node came in time to see the deletion under way |
+| 441 | Each name of a repository, and each pair, hidden during cleanups. No single one harms the deleted snapshot now. **Its note of deletion and its end, hidden together, still free what it borrows** |
 | 371 | One node's clocks at 2% of their speed |
 | 372 | `silence_passes_for_a_full_stop.py` |
 | 373 | `psql` with channel binding required, preferred and off |
@@ -29,7 +31,34 @@ A model that had written none of the product read the fixes that nobody had trie
 | 257, 356 | Plain, nested, late and array dates of fd08bf64, through `finish-upgrade` beside a kill, two generations of backups, a snapshot and its backup. All nodes had one JDK |
 | rows as bytes | `same_as_released.py rows`: 1,080 answers, in 13 types and four encodings |
 | prepared programs | `same_as_released.py changes` and `growth`: 2,576 answers. Also three users, a revocation, `now()` and a scalar subquery |
+| the rewrites of outer joins, pivots and first groups | `same_as_released.py totals`: 650 answers, with sums beyond 64 bits |
 | the feed | Followers in `join_check.py`. Also a deletion by query, a restart, and documents of 15 MB on a heap of 512 MB |
+
+### The records
+
+All nodes but those of seeds 1 and 80003 had only the quick compiler. The seeds of `join_check.py` repeat nothing, since its grammar grew between the runs.
+
+| seed | commit | nodes, and faults | writes; answers | result |
+| --- | --- | --- | --- | --- |
+| 80001 | 5e5e9305 | 6, with scans through relays: seven faults | 38,667; 4,991 | held |
+| 80002 | 5e5e9305 | 18, so cuts and writes went through relays: five faults | 65,338; 7,195 | **P4, P6 and Q9 broke** in the first minute of load, with cuts of 30 s. That is the known issue of starved nodes. All else held, and under the last four faults cuts stayed below 3 s |
+| 80003, `bin/cutline check` | 4a2c659f, and two fixes | 3: a kill and two stutters | 22,119; 3,999 | held. Times were not judged |
+| 80010 | c99cbb43 | 4: a kill, a partition, two stopping guests, an empty, an old and a hung disk, a slow node, a pause, wild clocks, all power lost with a disk | 79,219; 12,005 | held, 50 promises |
+| 80011, `rolling_upgrade.py` | 09c368c4 to 205e3dae | 4: 11 steps | 27,331; 3,792 | held |
+
+| `join_check.py` | commit | what was new | answers judged | result |
+| --- | --- | --- | ---: | --- |
+| 1, 2 | 5e5e9305 | one contract for joins | 964 | right |
+| 3 | 19ca53b9 | the layout across an origin's shards | 5,547 | right |
+| 4 | 56e3d604 | programs, with join indices dropped at random | 198 | right. 442, and two queries took over 40 s under forced shortages, for a cause that was not found |
+| 5 | 4a2c659f, and two fixes | the feed | none | **void**: a slip in the script ended the judging |
+| 6, 7 | f3378542 | classes, in 1,079 joins | 8,908 | right. 442 again |
+| 8 | 09c368c4 to f3378542 | an upgrade node by node | 4,000 | right |
+| 9 | e1bca5e4 | running sums, and the rewrites | 2,000 | right |
+| 10 | e1bca5e4 | nothing forced, on 300,000 by 40,000 rows | 250 | right |
+| 11 | 205e3dae | four nodes, with the layout's thresholds turned down | 1,755 | right |
+
+Not tried: 271, the wait for a silent witness (410) and the order of reads (412) beyond these records, zones and regrouping, guests, the teams' shares, floods, case by Unicode, and shards of the real size.
 
 ### The changed tests, and the proofs
 
