@@ -224,3 +224,4 @@ Every entry is listed below by subject, with the earlier or more basic ones firs
 - [Every reproduction, on the finished engine](every-reproduction.md)
 - [The refused work](refused-work.md)
 - [What the fixes cost](what-the-fixes-cost.md)
+- [Cut keys, and what analysts' tools ask first](cut-keys.md)

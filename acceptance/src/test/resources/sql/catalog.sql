@@ -110,8 +110,8 @@ unsupported SELECT to_regtype('int ARRAY')
 unsupported SELECT to_regtype('"char"')
 SELECT to_regtype('json')::text
 SELECT s, to_regtype(s)::text FROM (VALUES ('int8'), ('text[]'), ('absent'), (NULL), ('int8')) AS v (s)
-SELECT s, CASE WHEN s <> 'jsonb' THEN to_regtype(s)::int END FROM (VALUES ('int8'), ('jsonb')) AS v (s)
-unsupported SELECT to_regtype('jsonb')
+SELECT s, CASE WHEN s <> 'xml' THEN to_regtype(s)::int END FROM (VALUES ('int8'), ('jsonb'), ('xml')) AS v (s)
+unsupported SELECT to_regtype('xml')
 unsupported SELECT to_regtype('sales')
 unsupported SELECT to_regclass('public . sales')
 SELECT to_regclass('information_schema.tables')::text
@@ -120,7 +120,8 @@ unsupported SELECT to_regnamespace('pub"lic"')
 unsupported SELECT 'absent.sales'::regclass
 unsupported SELECT 'absent'::regproc
 SELECT 114::regtype::text
-unsupported SELECT 3802::regtype::text
+SELECT 3802::regtype::text
+unsupported SELECT 142::regtype::text
 -- An object stays one in an array and through a window.
 SELECT t::text, (lag(t) OVER (ORDER BY t))::text, (ARRAY[t])[1]::text, to_json(t)::text FROM unnest('{int8,bool}'::regtype[]) AS t
 SELECT (array_agg(t))[1]::text, (mode() WITHIN GROUP (ORDER BY t))::text, min(row_to_json(v)::text) FROM (VALUES (20::regtype)) AS v (t)
@@ -176,3 +177,4 @@ SELECT c::text, n FROM unnest(ARRAY['sales', NULL, 'pg_class', '1259']::regclass
 SELECT cardinality('{}'::regtype[]), cardinality(ARRAY[]::regclass[]), ('{public,pg_catalog}'::regnamespace[])[2]::text
 error SELECT cardinality('{int,absent}'::regtype[])
 error SELECT cardinality('{sales,absent}'::regclass[])
+SELECT proargtypes[0]::int, pronargs FROM pg_proc WHERE proname = 'array_recv'

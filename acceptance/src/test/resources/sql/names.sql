@@ -31,7 +31,7 @@ unsupported SELECT ROW() IS NULL
 unsupported SELECT 1 = ANY (ARRAY[[1], [2]])
 SELECT 1 = ANY (ARRAY[]::int[])
 SELECT '{1}'::int ARRAY
-unsupported SELECT 1::information_schema.cardinal_number
+SELECT 1::information_schema.cardinal_number AS n
 unsupported SELECT NATIONAL CHARACTER 'a'
 unsupported SELECT interval '1' second(2)
 unsupported SELECT id FROM ONLY (makers)

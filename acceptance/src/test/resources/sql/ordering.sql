@@ -49,3 +49,23 @@ WITH w AS (SELECT paid, id FROM sales) SELECT id FROM sales WHERE (paid, id) IN 
 -- With a collation, a name is that of a column of FROM
 SELECT -id AS name, code COLLATE "C", 'a'::text COLLATE "C" FROM makers ORDER BY name COLLATE "C"
 error SELECT code FROM makers ORDER BY 1 COLLATE "C"
+
+-- Ties
+SELECT qty FROM sales ORDER BY qty DESC NULLS LAST FETCH FIRST ROW WITH TIES
+SELECT country FROM sales ORDER BY country OFFSET 2 FETCH NEXT 2 ROWS WITH TIES
+SELECT count(*) FROM sales GROUP BY country ORDER BY 1 DESC FETCH FIRST 1 ROW WITH TIES
+SELECT id FROM sales ORDER BY paid OFFSET 1 FETCH FIRST 0 ROWS WITH TIES
+SELECT m.id, s.id FROM makers m, LATERAL (SELECT id FROM sales WHERE code = m.code ORDER BY qty DESC FETCH FIRST ROW WITH TIES) s
+SELECT country FROM sales UNION ALL SELECT country FROM makers ORDER BY 1 FETCH FIRST ROW WITH TIES
+error SELECT id FROM sales FETCH FIRST ROW WITH TIES
+
+-- Random numbers
+SELECT count(DISTINCT r), bool_and(r >= 0 AND r < 1), bool_and(r = r AND r <> s) FROM (SELECT random() r, random() s FROM sales a, sales b) t
+SELECT count(DISTINCT r) FROM (SELECT random() r FROM generate_series(1, 1000)) t
+SELECT count(DISTINCT r) FROM (SELECT random() r FROM sales GROUP BY country) t
+SELECT count(DISTINCT r) FROM (SELECT count(*), random() r FROM sales) t
+SELECT count(*) FROM (SELECT id FROM sales ORDER BY random() LIMIT 3) t
+SELECT count(*) BETWEEN 300 AND 700 FROM sales a, sales b, sales c WHERE random() < 0.5
+SELECT count(DISTINCT random()), sum(random()) BETWEEN 0.01 AND 9.99 FROM sales
+SELECT count(DISTINCT r) FROM (SELECT random() r FROM sales UNION ALL SELECT random() FROM sales) t
+unsupported SELECT (SELECT random() WHERE id > 0) FROM sales

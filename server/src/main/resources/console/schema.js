@@ -5,6 +5,7 @@ import { quoted } from './words.js';
 
 const FIELDS = `SELECT t.table_name, column_name, data_type
                 FROM cutline.tables t LEFT JOIN cutline.indices USING (oid) LEFT JOIN cutline.columns ON table_oid = oid
+                WHERE NOT is_alias AND is_key IS NOT TRUE
                 ORDER BY shards DESC NULLS LAST, 1, number`;
 const PATIENCE_MS = 10_000;
 

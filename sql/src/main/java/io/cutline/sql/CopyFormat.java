@@ -2,8 +2,11 @@ package io.cutline.sql;
 
 import java.util.List;
 
-/** How {@code COPY TO} spells a row: as CSV, or in PostgreSQL's text format. */
-public record CopyFormat(boolean csv, boolean header, char delimiter, String nullText) {
+/** How {@code COPY TO} spells a row: as CSV, or in PostgreSQL's text or binary format. */
+public record CopyFormat(boolean binary, boolean csv, boolean header, char delimiter, String nullText) {
+    /** Its rows are no lines. */
+    public static final CopyFormat BINARY = new CopyFormat(true, false, false, '\t', "");
+
     /** Alone on a line, it would end the data for whoever reads it back. */
     private static final String END_MARKER = "\\.";
 
@@ -12,6 +15,10 @@ public record CopyFormat(boolean csv, boolean header, char delimiter, String nul
 
     /** In octal. The protocol cannot carry the byte itself, and CSV has no escapes. */
     private static final String ESCAPED_ZERO = "\\000";
+
+    public CopyFormat(boolean csv, boolean header, char delimiter, String nullText) {
+        this(false, csv, header, delimiter, nullText);
+    }
 
     /** With its line break. A null value is SQL's NULL. */
     public String line(List<String> values) {

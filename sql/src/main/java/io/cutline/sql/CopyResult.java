@@ -6,7 +6,7 @@ import io.cutline.exec.Execution;
 import java.util.List;
 import java.util.Optional;
 
-/** A run of {@code COPY TO STDOUT}. To a client it has no columns, since the query's rows are sent as lines of text. */
+/** A run of {@code COPY TO STDOUT}. To a client it has no columns, since the query's rows are sent as its data. */
 public record CopyResult(Result query, CopyFormat format) implements Result {
     /** Those of the query's columns. */
     public List<String> names() {

@@ -112,6 +112,9 @@ public interface Session extends AutoCloseable {
     /** The value of {@code pg_backend_pid()}. */
     int processId();
 
+    /** Says how to end its connection, from any thread, for {@code pg_terminate_backend}. */
+    default void onTerminate(Runnable end) {}
+
     /** The id of the oldest cut that the next statement may read, given what this connection has read already. */
     long leastCut();
 

@@ -122,10 +122,12 @@ class LoadTest {
     void theStepsAroundTheRowsAreRepeatedToo() throws IOException {
         Path file = Files.writeString(dir.resolve("patient.csv"), "n\n1\n");
         Set<String> seen = ConcurrentHashMap.newKeySet();
-        HttpServer proxy =
-                proxy((request, answer) -> request.contains(" /patient") && seen.add(request.replaceFirst(" .*", ""))
-                        ? new RestClient.Response(503, answer.body())
-                        : answer);
+        // A load that does not hear whether it got the first turn cannot tell it from another's, and so refuses.
+        HttpServer proxy = proxy((request, answer) -> request.contains(" /patient")
+                        && !request.startsWith("DELETE")
+                        && seen.add(request.replaceFirst(" .*", ""))
+                ? new RestClient.Response(503, answer.body())
+                : answer);
         try {
             assertThat(load("patient", file, "127.0.0.1:" + proxy.getAddress().getPort())
                             .require())
@@ -246,6 +248,21 @@ class LoadTest {
                 .contains("--shards differs");
         load("renamed", json, http, "--append", "--shards=6", "--unmapped=cost").require();
         assertThat(rows("SELECT count(*), count(price) FROM renamed")).hasToString("[[11,10]]");
+    }
+
+    @Test
+    void theHitsOfASearchKeepTheirIds() throws IOException {
+        Path file = Files.writeString(dir.resolve("hits.json"), """
+                {"_index": "old", "_id": "a", "_score": 1, "sort": [1], "_source": {"kg": 4.50}}
+                {"_index": "old", "_source": {"kg": 5}, "_id": "b"}
+                """);
+        load("sacks", file, cluster.node(0).http()).require();
+        assertThat(cluster.rest(0)
+                        .get("/sacks/_doc/a")
+                        .require()
+                        .at("/_source/kg")
+                        .asDouble())
+                .isEqualTo(4.5);
     }
 
     @Test

@@ -120,7 +120,7 @@ class NestedFieldsTest {
                 SELECT table_name, string_agg(column_name || ' ' || data_type, ', ' ORDER BY ordinal_position)
                 FROM information_schema.columns WHERE table_name LIKE 'open%' GROUP BY 1 ORDER BY 1"""))
                 .isEqualTo(
-                        "[['open','vendor text, total numeric'],['open.lines','sku text, price numeric, size.w integer, n bigint, codes ARRAY']]");
+                        "[['open','vendor text, total numeric, _id text'],['open.lines','sku text, price numeric, size.w integer, n bigint, codes ARRAY, _id text, _position integer']]");
         JsonNode mapping = rest.get("/open/_mapping").require().at("/open/mappings");
         rest.put("/open/_mapping", mapping.toString()).require();
         assertThat(rest.get("/open/_mapping").require().at("/open/mappings")).isEqualTo(mapping);

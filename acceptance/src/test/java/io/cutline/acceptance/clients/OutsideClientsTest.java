@@ -104,7 +104,7 @@ class OutsideClientsTest {
                         "Table \"public.parts\"\nColumn|Type|Collation|Nullable|Default\nn|integer|||\nname|text|||\n",
                         "added|timestamp with time zone|||\nactive|boolean|||\n",
                         "Name|Owner\npublic|cutline\n(1 row)",
-                        "cutline|cutline|UTF8|C|C|");
+                        "cutline|cutline|UTF8|C|C.UTF-8|");
     }
 
     @Test

@@ -17,8 +17,10 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
@@ -58,6 +60,39 @@ class PanelsTest {
 
     private static long sum(Statement statement) throws SQLException {
         try (ResultSet row = statement.executeQuery("SELECT sum(n) FROM pinned")) {
+            row.next();
+            return row.getLong(1);
+        }
+    }
+
+    @Test
+    void statementsWithOneKeyReadOneCutOnAnyNodeUntilTheirWindowEnds() throws SQLException {
+        create("keyed");
+        String read = "SELECT sum(n) FROM keyed";
+        try (Connection set = cluster.connect(0);
+                Connection commented = cluster.connect(1)) {
+            set.createStatement()
+                    .execute(
+                            "SET cutline.freshness = latest; SET cutline.cut_key = 'board'; SET cutline.cut_window = '4s'");
+            assertThat(only(set, read)).isEqualTo(1);
+            write("keyed", 2);
+
+            assertThat(only(commented, read + " /* cutline.cut_key='board' */")).isEqualTo(1);
+            assertThat(sql(2, "{'query': '" + read + "', 'cut_key': 'board'}")
+                            .require()
+                            .get("rows"))
+                    .hasToString("[[1]]");
+            assertThat(sql(2, "{'query': '" + read + "', 'cut_key': 'other', 'freshness': 'latest'}")
+                            .require()
+                            .get("rows"))
+                    .hasToString("[[2]]");
+            await().atMost(Duration.ofSeconds(20)).until(() -> only(set, read) == 2);
+        }
+    }
+
+    private static long only(Connection connection, String sql) throws SQLException {
+        try (Statement statement = connection.createStatement();
+                ResultSet row = statement.executeQuery(sql)) {
             row.next();
             return row.getLong(1);
         }
@@ -181,5 +216,28 @@ class PanelsTest {
                 .until(() -> Collections.frequency(
                                 rest.get("/_cat/queries?format=json").require().findValuesAsText("sql"), ENDLESS)
                         == queries);
+    }
+
+    @Test
+    void aScrollReadsOneCutOnAnyNode() {
+        create("scrolled");
+        for (int n = 2; n <= 7; n++) {
+            rest.put("/scrolled/_doc/" + n + "?refresh=wait_for", "{\"n\": " + n / 3 + "}")
+                    .require();
+        }
+        JsonNode page = rest.post("/scrolled/_search?scroll=1m&size=2&sort=n:desc&freshness=latest", "{}")
+                .require();
+        write("scrolled", -1);
+        List<Integer> found = new ArrayList<>();
+        while (!page.at("/hits/hits").isEmpty()) {
+            assertThat(page.at("/hits/total/value").asInt()).isEqualTo(7);
+            page.at("/hits/hits").forEach(hit -> found.add(hit.at("/_source/n").asInt()));
+            page = cluster.rest(found.size() % 3)
+                    .post("/_search/scroll", "{\"scroll\": \"1m\", \"scroll_id\": " + page.get("_scroll_id") + "}")
+                    .require();
+        }
+        assertThat(found).containsExactly(2, 2, 1, 1, 1, 1, 0);
+        assertThat(rest.post("/_search/scroll", "{\"scroll_id\": \"e30\"}").status())
+                .isEqualTo(400);
     }
 }

@@ -1,6 +1,7 @@
 package io.cutline.acceptance.clients;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.cutline.harness.local.LocalCluster;
 import java.sql.Connection;
@@ -8,6 +9,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
@@ -109,6 +111,53 @@ class SessionsTest {
                     : "";
         } catch (SQLException e) {
             return e.getSQLState();
+        }
+    }
+
+    @Test
+    void aSessionIsEndedFromAnotherNodeAlsoWhileIdle() throws SQLException {
+        try (Connection victim = cluster.connect(0);
+                Connection operator = cluster.connect(2)) {
+            String terminate = "SELECT pg_terminate_backend(" + first(victim, "SELECT pg_backend_pid()") + ")";
+            assertThat(first(operator, terminate)).isEqualTo("t");
+            await().until(() -> first(victim, "SELECT 1").startsWith("08"));
+            await().until(() -> first(operator, terminate).equals("f"));
+        }
+    }
+
+    @Test
+    void anExportedSnapshotIsReadOnAnotherNode() throws SQLException {
+        cluster.rest(0).put("/exported", "{}").require();
+        cluster.rest(0).put("/exported/_doc/1?refresh=wait_for", "{}").require();
+        String count = "SELECT count(*) FROM exported";
+        try (Connection leader = cluster.connect(0);
+                Connection worker = cluster.connect(1)) {
+            first(leader, "SET cutline.freshness = latest; BEGIN ISOLATION LEVEL REPEATABLE READ");
+            String adopt = "SET TRANSACTION SNAPSHOT '" + first(leader, "SELECT pg_export_snapshot()") + "'";
+            cluster.rest(0).put("/exported/_doc/2?refresh=wait_for", "{}").require();
+
+            first(worker, "SET cutline.freshness = latest; BEGIN ISOLATION LEVEL REPEATABLE READ");
+            assertThat(first(worker, adopt)).isEmpty();
+            assertThat(List.of(first(leader, count), first(worker, count))).containsOnly("1");
+            assertThat(first(worker, adopt)).isEqualTo("25001");
+            first(worker, "ROLLBACK; SET cutline.freshness = latest");
+            assertThat(first(worker, count)).isEqualTo("2");
+        }
+    }
+
+    @Test
+    void costsAddUpByShapeOverAllNodes() throws SQLException {
+        for (int node = 0; node < 3; node++) {
+            try (Connection connection = cluster.connect(node)) {
+                first(
+                        connection,
+                        "SELECT n AS costed FROM parts WHERE 10 / " + node + " > 0 AND 'secret' <> '' LIMIT 2");
+            }
+        }
+        try (Connection connection = cluster.connect(1)) {
+            await().untilAsserted(() -> assertThat(first(connection, """
+ SELECT concat_ws(' ', calls, errors, rows, total_cpu_time > 0, query ~ 'secret') FROM pg_stat_statements WHERE query LIKE '%costed%'
+ """)).isEqualTo("3 1 4 t f"));
         }
     }
 }

@@ -30,7 +30,7 @@ class CatalogColumnsTest {
     /** Each of the types that Cutline lacks is given the nearest that it has. */
     private static final String COLUMNS = """
             SELECT attname || ':' || CASE WHEN base.typname IN ('bool', 'int2', 'int4', 'int8', 'oid', 'float4', 'float8', 'timestamptz',
-                                                               '_int2', '_oid', '_float4') THEN base.typname::text
+                                                               'regproc', '_int2', '_oid', '_float4') THEN base.typname::text
                                           WHEN base.typname = 'xid' THEN 'int8'
                                           WHEN base.typname = 'regtype' THEN 'oid'
                                           WHEN base.typname = 'int2vector' THEN '_int2'

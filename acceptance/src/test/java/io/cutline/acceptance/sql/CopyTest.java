@@ -2,8 +2,9 @@ package io.cutline.acceptance.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.StringWriter;
+import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -51,6 +52,10 @@ class CopyTest {
             "(FORMAT csv, NULL ',')",
             "CSV DELIMITER '\"'",
             "CSV CSV",
+            "BINARY",
+            "(FORMAT binary)",
+            "(FORMAT binary, HEADER)",
+            "(FORMAT binary, NULL '')",
             "(COLOUR 'red')");
 
     @Test
@@ -66,7 +71,7 @@ class CopyTest {
                     assertThat(copy(ours, sql)).as(sql).isEqualTo(copy(theirs, sql));
                 }
             }
-            for (String rest : List.of("FROM STDIN", "TO '/tmp/x'", "TO STDOUT BINARY", "TO STDOUT (QUOTE '|')")) {
+            for (String rest : List.of("FROM STDIN", "TO '/tmp/x'", "TO STDOUT (QUOTE '|')")) {
                 assertThat(copy(ours, "COPY one " + rest)).isEqualTo("error 0A000");
             }
         }
@@ -75,9 +80,9 @@ class CopyTest {
 
     private static String copy(Connection connection, String sql) throws IOException {
         try {
-            StringWriter text = new StringWriter();
-            long rows = connection.unwrap(PGConnection.class).getCopyAPI().copyOut(sql, text);
-            return rows + " rows\n" + text;
+            var data = new ByteArrayOutputStream();
+            long rows = connection.unwrap(PGConnection.class).getCopyAPI().copyOut(sql, data);
+            return rows + " rows\n" + data.toString(StandardCharsets.ISO_8859_1);
         } catch (SQLException e) {
             return "error " + e.getSQLState();
         }

@@ -1,5 +1,6 @@
 package io.cutline.core.access;
 
+import com.google.common.hash.Hashing;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.cpu.Team;
 import io.cutline.core.settings.Kind;
@@ -30,13 +31,18 @@ public record Limit(Resource resource, long value, String role) {
         /** No ceiling: it makes the members a {@link Team} with this share. */
         @Tag(3)
         @Since(9)
-        CPU_SHARE;
+        CPU_SHARE,
+        /** No ceiling: the hash of the key by which a member's statements share a cut. */
+        @Tag(4)
+        @Since(9)
+        CUT_KEY;
 
         private static final long LEAST_BYTES = 4 << 20;
 
         /** Those that a role can have at the wire level in force. */
         public static Stream<Resource> inForce() {
-            return Arrays.stream(values()).filter(resource -> resource != CPU_SHARE || WireLevel.allows(9));
+            return Arrays.stream(values())
+                    .filter(resource -> (resource != CPU_SHARE && resource != CUT_KEY) || WireLevel.allows(9));
         }
 
         public String label() {
@@ -48,7 +54,7 @@ public record Limit(Resource resource, long value, String role) {
                     .filter(resource -> resource.label().equals(label))
                     .findFirst()
                     .orElseThrow(() -> ErrorCode.BAD_REQUEST.error(
-                            "a role can limit statement_timeout, query_memory and concurrent_queries, or have a cpu_share, and not [",
+                            "a role can limit statement_timeout, query_memory and concurrent_queries, or have a cpu_share or a cut_key, and not [",
                             label,
                             "]"));
         }
@@ -60,12 +66,16 @@ public record Limit(Resource resource, long value, String role) {
                 value = switch (this) {
                     case STATEMENT_TIMEOUT -> Kind.TIME.parse(text.matches("\\d+") ? text + "ms" : text, 0);
                     case QUERY_MEMORY -> Kind.BYTES.parse(text, 0);
+                    case CUT_KEY ->
+                        text.matches("#[0-9a-f]{1,15}")
+                                ? Long.parseLong(text.substring(1), 16)
+                                : text.isEmpty() ? -1 : hashOf(text);
                     case CONCURRENT_QUERIES, CPU_SHARE -> Kind.count(0).parse(text, 0);
                 };
             } catch (IllegalArgumentException _) {
                 value = -1;
             }
-            long most = this == CPU_SHARE ? Team.MOST_SHARE : Integer.MAX_VALUE;
+            long most = this == CPU_SHARE ? Team.MOST_SHARE : this == CUT_KEY ? Long.MAX_VALUE : Integer.MAX_VALUE;
             boolean fits = this == QUERY_MEMORY ? value >= LEAST_BYTES : value > 0 && value <= most;
             if (!fits && !text.equals("0")) {
                 throw ErrorCode.BAD_REQUEST.error(
@@ -74,11 +84,17 @@ public record Limit(Resource resource, long value, String role) {
             return value;
         }
 
+        /** Above zero, in 60 bits. */
+        private static long hashOf(String key) {
+            return (Hashing.murmur3_128().hashUnencodedChars(key).asLong() >>> 4) | 1;
+        }
+
         private String expected() {
             return switch (this) {
                 case STATEMENT_TIMEOUT -> "a time of up to 24 days, such as 500ms, 30s or 5min";
                 case QUERY_MEMORY -> "a size of at least 4mb, such as 256mb or 2gb";
                 case CONCURRENT_QUERIES -> "a whole number";
+                case CUT_KEY -> "some text";
                 case CPU_SHARE -> "a whole number of up to " + Team.MOST_SHARE;
             };
         }
@@ -89,6 +105,7 @@ public record Limit(Resource resource, long value, String role) {
                 case STATEMENT_TIMEOUT -> value % 1000 == 0 ? value / 1000 + "s" : value + "ms";
                 case QUERY_MEMORY -> value % (1 << 20) == 0 ? (value >> 20) + "mb" : value + "b";
                 case CONCURRENT_QUERIES, CPU_SHARE -> Long.toString(value);
+                case CUT_KEY -> "#" + Long.toHexString(value);
             };
         }
     }

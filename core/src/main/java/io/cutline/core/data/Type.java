@@ -1,6 +1,7 @@
 package io.cutline.core.data;
 
 import io.cutline.core.ErrorCode;
+import io.cutline.core.wire.Since;
 import io.cutline.core.wire.Tag;
 import java.util.List;
 import java.util.stream.Stream;
@@ -48,6 +49,14 @@ public enum Type {
     /** String, as it was written. */
     @Tag(13)
     JSON("json", Storage.OBJECT),
+    /** String, as PostgreSQL writes it. Nothing may compare two, since their texts have another order. */
+    @Since(9)
+    @Tag(42)
+    JSONB("jsonb", Storage.OBJECT),
+    /** Microseconds since midnight, up to a whole day. */
+    @Since(9)
+    @Tag(43)
+    TIME("time without time zone", Storage.LONG),
 
     // Each of these is boxed as a SqlArray.
     @Tag(14)
@@ -75,7 +84,10 @@ public enum Type {
     @Tag(24)
     TIMESTAMPTZ_ARRAY(TIMESTAMPTZ),
     @Tag(25)
-    INTERVAL_ARRAY(INTERVAL);
+    INTERVAL_ARRAY(INTERVAL),
+    @Since(9)
+    @Tag(44)
+    TIME_ARRAY(TIME);
 
     private static final List<Type> ARRAYS =
             Stream.of(values()).filter(Type::isArray).toList();
@@ -125,6 +137,7 @@ public enum Type {
         return switch (this) {
             case REAL, DOUBLE, NUMERIC, INTERVAL -> true;
             case BOOLEAN, SMALLINT, INTEGER, OID, BIGINT, TEXT, DATE, TIMESTAMP, TIMESTAMPTZ, UNKNOWN, JSON -> false;
+            case JSONB, TIME -> false;
             case BOOLEAN_ARRAY,
                     SMALLINT_ARRAY,
                     INTEGER_ARRAY,
@@ -137,8 +150,13 @@ public enum Type {
                     DATE_ARRAY,
                     TIMESTAMP_ARRAY,
                     TIMESTAMPTZ_ARRAY,
-                    INTERVAL_ARRAY -> element.hasSpellings();
+                    INTERVAL_ARRAY,
+                    TIME_ARRAY -> element.hasSpellings();
         };
+    }
+
+    public boolean isJson() {
+        return this == JSON || this == JSONB;
     }
 
     public boolean isTimestamp() {

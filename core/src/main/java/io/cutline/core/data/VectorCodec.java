@@ -113,7 +113,7 @@ final class VectorCodec implements Codec<Vector> {
             switch (type) {
                 case DOUBLE -> builder.addDouble(in.readDouble());
                 case REAL -> builder.add((float) in.readDouble());
-                case JSON -> builder.add(in.readString());
+                case JSON, JSONB -> builder.add(in.readString());
                 case INTERVAL -> builder.add(Codec.of(Interval.class).read(in));
                 case NUMERIC -> {
                     int scale = (int) in.readLong();

@@ -191,7 +191,7 @@ public final class Exprs {
                     LEAST,
                     CONCAT,
                     CONCAT_WS -> false;
-            case ANY_ELEMENT, EACH -> false;
+            case ANY_ELEMENT, EACH, RANDOM -> false;
             case ARRAY, ANY, ARRAY_CAT, ARRAY_REMOVE, ARRAY_POSITION, ARRAY_TO_STRING, STRING_TO_ARRAY, STRING_AGG ->
                 false;
             default -> true;
@@ -214,6 +214,7 @@ public final class Exprs {
                 call.arg(1) instanceof Expr.Literal pattern
                         && !(pattern.value() instanceof String text && text.endsWith("\\"));
             case NOT, MATCH, NOW, LENGTH, OCTET_LENGTH, LOWER, UPPER, LEFT, RIGHT, STRPOS, STARTS_WITH -> true;
+            case TIME_OF_DAY, UNACCENT, SIMILARITY -> true;
             case DECIMAL, BTRIM, LTRIM, RTRIM, SIGN, CEIL, FLOOR, BIT_AND, BIT_OR -> true;
             default -> call.op().isComparison() || !isStrict(call.op());
         };

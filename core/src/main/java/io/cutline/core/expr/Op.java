@@ -1,5 +1,6 @@
 package io.cutline.core.expr;
 
+import io.cutline.core.wire.Since;
 import io.cutline.core.wire.Tag;
 
 /** The operators and functions of a {@link Expr.Call}. Those without a comment are PostgreSQL's of the same name. */
@@ -300,7 +301,7 @@ public enum Op {
     /** What {@code ->>} and {@code #>>} add to those. */
     @Tag(122)
     JSON_TEXT,
-    /** A text, or an array of texts, and the name of the {@code JsonOutput.Form} in which to write it. */
+    /** A text, or an array of texts, and the name of the {@code JsonOutput.Form} in which to write it. With a third argument an array is written as by {@code json_agg}, and that follows the comma before each value. */
     @Tag(402)
     TO_JSON,
     @Tag(123)
@@ -337,10 +338,38 @@ public enum Op {
     @Tag(135)
     AGE,
     @Tag(136)
-    WIDTH_BUCKET;
+    WIDTH_BUCKET,
+    /** The cast of a timestamp to a time. */
+    @Since(9)
+    @Tag(600)
+    TIME_OF_DAY,
+    /** A set: the elements of a JSON array, as texts if a second argument follows. */
+    @Since(9)
+    @Tag(601)
+    JSON_ELEMENTS,
+    /** The {@code @>} and {@code ?} operators. */
+    @Since(9)
+    @Tag(602)
+    JSONB_CONTAINS,
+    @Since(9)
+    @Tag(603)
+    JSONB_HAS,
+    /** A number from 0 up to 1 that depends on nothing but its arguments, of which any may be NULL. */
+    @Since(9)
+    @Tag(604)
+    RANDOM,
+    @Since(9)
+    @Tag(605)
+    UNACCENT,
+    @Since(9)
+    @Tag(606)
+    SIMILARITY,
+    @Since(9)
+    @Tag(607)
+    LEVENSHTEIN;
 
     public boolean returnsSet() {
-        return this == UNNEST || this == GENERATE_SERIES || this == REGEXP_MATCHES;
+        return this == UNNEST || this == GENERATE_SERIES || this == REGEXP_MATCHES || this == JSON_ELEMENTS;
     }
 
     public boolean isComparison() {

@@ -71,7 +71,7 @@ public record Ordering(Node rows, List<SortKey> keys, boolean whole, boolean kep
 
     /** Whether an array can hold it. */
     public static boolean isScalar(Type type) {
-        return !type.isArray() && type != Type.JSON;
+        return !type.isArray() && !type.isJson();
     }
 
     /** The same order, by keys that an array can hold. */

@@ -78,6 +78,8 @@ public final class Terms {
             case NOW, EPOCH_MS, FIT_TIMESTAMP, TO_TIMESTAMP, AGE, JSON_PART, JSON_TEXT, TO_JSON, JSON_TYPEOF -> false;
             case ARRAY, SUBSCRIPT, SLICE, CARDINALITY, ARRAY_LENGTH, ARRAY_LOWER, ARRAY_CAT, ARRAY_REMOVE -> false;
             case ARRAY_POSITION, ARRAY_TO_STRING, STRING_TO_ARRAY, ARRAY_CONTAINS, ARRAY_OVERLAP -> false;
+            case JSON_ELEMENTS, LEVENSHTEIN -> true;
+            case TIME_OF_DAY, JSONB_CONTAINS, JSONB_HAS, RANDOM, UNACCENT, SIMILARITY -> false;
             case ARRAY_DISTINCT, STRING_AGG, MODE, UNNEST, ANY_ELEMENT, EACH, DECIMAL -> false;
         };
     }
@@ -98,7 +100,7 @@ public final class Terms {
         if (from.isArray() && to.isArray()) {
             return isFragileCast(from.scalar(), to.scalar());
         }
-        return from == Type.TEXT || (from == Type.JSON && to != Type.TEXT) || narrows(from, to);
+        return from == Type.TEXT || (from.isJson() && to != Type.TEXT) || to == Type.JSONB || narrows(from, to);
     }
 
     private static boolean mayBeZero(Expr divisor) {

@@ -108,7 +108,7 @@ public record StageSplit(List<Step> onWorkers, List<Step> onCoordinator) {
                 || (step instanceof Step.Project project
                         && project.columns().stream()
                                 .anyMatch(column -> (column.type() == Type.TEXT
-                                                || column.type() == Type.JSON
+                                                || column.type().isJson()
                                                 || column.type().isArray())
                                         && !(column instanceof Expr.Ref)));
     }

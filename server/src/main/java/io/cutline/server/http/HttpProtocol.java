@@ -149,6 +149,7 @@ public final class HttpProtocol implements Protocol {
                 LOG.error("{} failed", routeName, e);
             }
             if (response.hasBegun()) {
+                response.breakOff(failure);
                 return false;
             }
             response.send(Reply.error(failure), pretty, HttpUtil.isKeepAlive(head) && body.isSkippable());

@@ -16,14 +16,24 @@ import java.util.stream.Stream;
 public final class RequestSession implements AutoCloseable, Client.Sender {
     /** The options of a request that are settings, and those settings' names. */
     public static final ImmutableMap<String, String> SETTINGS = ImmutableMap.of(
-            "cut", "cutline.cut",
-            "min_cut", "cutline.min_cut",
-            "freshness", "cutline.freshness",
-            "max_staleness", "cutline.max_staleness",
-            "max_queue_wait", "cutline.max_queue_wait",
-            "cache", "cutline.cache",
-            "application_name", "application_name",
-            "statement_timeout", "statement_timeout");
+            "cut",
+            "cutline.cut",
+            "min_cut",
+            "cutline.min_cut",
+            "cut_key",
+            "cutline.cut_key",
+            "freshness",
+            "cutline.freshness",
+            "max_staleness",
+            "cutline.max_staleness",
+            "max_queue_wait",
+            "cutline.max_queue_wait",
+            "cache",
+            "cutline.cache",
+            "application_name",
+            "application_name",
+            "statement_timeout",
+            "statement_timeout");
 
     private final Request request;
     private final Session session;

@@ -1,6 +1,7 @@
 package io.cutline.server.http;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import io.cutline.core.CutlineException;
 import io.cutline.server.net.Budget;
 import io.cutline.server.net.Client;
 import io.netty.buffer.ByteBuf;
@@ -16,6 +17,7 @@ import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -72,6 +74,20 @@ final class Response extends OutputStream {
         } finally {
             takePending().release();
         }
+    }
+
+    /** Ends an answer that has begun with a line that says why it failed. Neither its JSON nor its chunks are whole, so none takes it for a success. */
+    void breakOff(CutlineException failure) {
+        var line = new ByteArrayOutputStream();
+        line.write('\n');
+        try (JsonGenerator json = Json.MAPPER.createGenerator(line)) {
+            Reply.error(failure).body().write(json);
+            json.writeRaw('\n');
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        client.send(new DefaultHttpContent(Unpooled.wrappedBuffer(line.toByteArray())));
+        client.awaitSent();
     }
 
     @Override

@@ -266,7 +266,7 @@ public final class Client {
     }
 
     /** From any thread: closes the connection, which fails a {@link #send} that is waiting. */
-    void drop() {
+    public void drop() {
         channel.close();
     }
 

@@ -26,7 +26,7 @@ final class BinaryValues {
                 Bytes one = new Bytes();
                 yield Cells.ofBytes(objects, value -> {
                     one.truncate(0);
-                    writeObject(one, value);
+                    writeObject(one, objects.type(), value);
                     return one.toArray();
                 });
             }
@@ -38,7 +38,7 @@ final class BinaryValues {
         switch (column) {
             case LongVector longs -> writeLong(out, longs.type(), longs.values()[row]);
             case DoubleVector doubles -> out.int64(Double.doubleToLongBits(doubles.values()[row]));
-            case ObjectVector objects -> writeObject(out, objects.get(row));
+            case ObjectVector objects -> writeObject(out, objects.type(), objects.get(row));
         }
     }
 
@@ -75,7 +75,10 @@ final class BinaryValues {
         return type == Type.DATE ? PgType.EPOCH_DAYS : type.isTimestamp() ? PgType.EPOCH_MICROS : 0;
     }
 
-    private static void writeObject(Bytes out, Object value) {
+    private static void writeObject(Bytes out, Type type, Object value) {
+        if (type == Type.JSONB) {
+            out.int8(PgType.JSONB_VERSION);
+        }
         switch (value) {
             case BigDecimal number -> BinaryNumeric.write(out, number);
             case Interval(int months, int days, long micros) -> {

@@ -85,7 +85,10 @@ final class Cursor implements AutoCloseable {
 
     /** Sends all rows as the data of a COPY. */
     long copy(CopyResult copy, Output out, Zone zone, Runnable checkpoint) {
-        out.copyOut(copy.names().size());
+        out.copyOut(copy.names().size(), copy.format().binary());
+        if (copy.format().binary()) {
+            return copyBinary(out, zone, checkpoint);
+        }
         if (copy.format().header()) {
             out.copyData(copy.format().line(copy.names()));
         }
@@ -93,6 +96,27 @@ final class Cursor implements AutoCloseable {
                 Long.MAX_VALUE,
                 (rows, from, to) -> out.copyData(rows.slice(from, to), copy.format(), zone),
                 checkpoint);
+        out.signal(Output.Signal.COPY_DONE);
+        return sent;
+    }
+
+    /** As PostgreSQL, which ADBC relies on: the header shares a message with the first row, or else with the trailer. */
+    private long copyBinary(Output out, Zone zone, Runnable checkpoint) {
+        boolean[] hasHeader = {false};
+        long sent = read(
+                Long.MAX_VALUE,
+                (rows, from, to) -> {
+                    int next = from;
+                    if (!hasHeader[0]) {
+                        out.firstCopyRow(rows, next++, zone);
+                        hasHeader[0] = true;
+                    }
+                    if (next < to) {
+                        out.copyRows(rows.slice(next, to), zone);
+                    }
+                },
+                checkpoint);
+        out.copyTrailer(sent == 0);
         out.signal(Output.Signal.COPY_DONE);
         return sent;
     }

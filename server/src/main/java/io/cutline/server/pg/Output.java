@@ -141,12 +141,16 @@ final class Output {
     private void fieldRows(char type, Batch batch, IntPredicate isBinary, Zone zone) {
         rows(new DataRows(type, batch, isBinary, zone), row -> {
             begin(type);
-            bytes.int16(batch.columns().size());
-            for (int i = 0; i < batch.columns().size(); i++) {
-                value(batch.column(i), row, isBinary.test(i), zone);
-            }
+            fields(batch, row, isBinary, zone);
             end();
         });
+    }
+
+    private void fields(Batch batch, int row, IntPredicate isBinary, Zone zone) {
+        bytes.int16(batch.columns().size());
+        for (int i = 0; i < batch.columns().size(); i++) {
+            value(batch.column(i), row, isBinary.test(i), zone);
+        }
     }
 
     /** @param other writes a row that is not plain */
@@ -159,15 +163,41 @@ final class Output {
                 other);
     }
 
-    /** Starts a COPY TO STDOUT in which every column is text. */
-    void copyOut(int columns) {
+    /** Starts a COPY TO STDOUT. */
+    void copyOut(int columns, boolean binary) {
         begin('H');
-        bytes.int8(0);
+        bytes.int8(binary ? 1 : 0);
         bytes.int16(columns);
         for (int i = 0; i < columns; i++) {
-            bytes.int16(0);
+            bytes.int16(binary ? 1 : 0);
         }
         end();
+    }
+
+    void firstCopyRow(Batch batch, int row, Zone zone) {
+        begin('d');
+        copyHeader();
+        fields(batch, row, _ -> true, zone);
+        end();
+    }
+
+    void copyRows(Batch batch, Zone zone) {
+        fieldRows('d', batch, _ -> true, zone);
+    }
+
+    void copyTrailer(boolean withHeader) {
+        begin('d');
+        if (withHeader) {
+            copyHeader();
+        }
+        bytes.int16(-1);
+        end();
+    }
+
+    /** The signature, then no flags and no extension. */
+    private void copyHeader() {
+        "PGCOPY\n\377\r\n\0".chars().forEach(bytes::int8);
+        bytes.int64(0);
     }
 
     void copyData(String line) {

@@ -6,6 +6,7 @@ import io.cutline.core.data.SqlArray;
 import io.cutline.core.data.Type;
 import io.cutline.core.data.VectorBuilder;
 import io.cutline.core.expr.value.DigitCount;
+import io.cutline.core.expr.value.Intervals;
 import io.cutline.core.expr.value.TextFormat;
 import io.cutline.core.expr.value.Times;
 import io.cutline.core.expr.value.Zone;
@@ -105,6 +106,18 @@ final class Parameters {
             case INT8 -> Long.valueOf(bytes.getLong());
             case FLOAT4 -> Float.valueOf(bytes.getFloat());
             case JSON -> TextFormat.parse(Type.JSON, Message.utf8(bytes));
+            case JSONB -> {
+                if (!bytes.hasRemaining() || bytes.get() != PgType.JSONB_VERSION) {
+                    throw ErrorCode.INVALID_BINARY.error("unsupported jsonb version number");
+                }
+                yield TextFormat.parse(Type.JSONB, Message.utf8(bytes.slice()));
+            }
+            case TIME -> {
+                if (bytes.getLong(0) < 0 || bytes.getLong(0) > Intervals.DAY) {
+                    throw ErrorCode.DATETIME_OVERFLOW.error("time out of range");
+                }
+                yield Long.valueOf(bytes.getLong());
+            }
             case FLOAT8 -> Double.valueOf(bytes.getDouble());
             case NUMERIC -> BinaryNumeric.read(bytes);
             case TEXT, VARCHAR, BPCHAR, NAME -> Message.utf8(bytes);

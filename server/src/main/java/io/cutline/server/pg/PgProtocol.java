@@ -145,6 +145,7 @@ public final class PgProtocol implements Protocol {
             conversations.put(key, connection);
             try {
                 client.whenGone(connection::cancel);
+                session.onTerminate(client::drop);
                 out.authenticated(key);
                 connection.run();
             } finally {

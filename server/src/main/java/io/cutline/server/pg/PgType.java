@@ -21,6 +21,8 @@ enum PgType {
     INTERVAL(1186, 16, Type.INTERVAL),
     FLOAT4(700, 4, Type.REAL),
     JSON(114, -1, Type.JSON),
+    JSONB(3802, -1, Type.JSONB),
+    TIME(1083, 8, Type.TIME),
     OID(26, 4, Type.OID),
     VARCHAR(1043, -1, Type.TEXT),
     BPCHAR(1042, -1, Type.TEXT),
@@ -38,6 +40,7 @@ enum PgType {
     INTERVAL_ARRAY(1187, INTERVAL),
     FLOAT4_ARRAY(1021, FLOAT4),
     OID_ARRAY(1028, OID),
+    TIME_ARRAY(1183, TIME),
     VARCHAR_ARRAY(1015, VARCHAR),
     BPCHAR_ARRAY(1014, BPCHAR),
     NAME_ARRAY(1003, NAME);
@@ -46,6 +49,9 @@ enum PgType {
     static final long EPOCH_DAYS = 10_957;
 
     static final long EPOCH_MICROS = EPOCH_DAYS * 86_400_000_000L;
+
+    /** The first byte of a binary jsonb. Its text follows. */
+    static final int JSONB_VERSION = 1;
 
     private static final int UNKNOWN_OID = 705;
 

@@ -1,6 +1,7 @@
 package io.cutline.server.pg;
 
 import io.cutline.core.CutlineException;
+import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.ObjectVector;
 import io.cutline.core.data.Type;
@@ -61,8 +62,11 @@ final class Statements {
 
     Statement get(String name) {
         Prepared kept = session.recall(name);
+        if (kept instanceof Statement statement) {
+            return statement;
+        }
         if (!(kept instanceof Shelved shelved)) {
-            return (Statement) kept;
+            throw ErrorCode.UNSUPPORTED.error("statement \"", name, "\" was made by PREPARE, so only EXECUTE runs it");
         }
         Statement again = Statement.prepare(session, shelved.sql(), shelved.declared());
         if (!new Shelved(again).equals(shelved)) {

@@ -30,6 +30,9 @@ final class TextValues {
             case DATE -> Digits::writeDate;
             case TIMESTAMP -> (micros, out, at) -> Digits.writeTimestamp(micros, ' ', out, at);
             case TIMESTAMPTZ -> (micros, out, at) -> writeInstant(micros, zone, out, at);
+            case TIME ->
+                (micros, out, at) ->
+                        Cells.write(TextFormat.format(type, micros).getBytes(StandardCharsets.US_ASCII), out, at);
             default -> Digits::writeInteger;
         };
     }

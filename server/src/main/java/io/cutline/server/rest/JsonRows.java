@@ -29,7 +29,7 @@ final class JsonRows extends PlainRows {
         super(batch, i -> cellsOf(batch.column(i), zone));
         quotes = batch.columns().stream()
                 .mapToInt(column -> switch (column.type()) {
-                    case TEXT, DATE, TIMESTAMP, TIMESTAMPTZ -> 1;
+                    case TEXT, DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> 1;
                     default -> 0;
                 })
                 .toArray();
@@ -82,6 +82,7 @@ final class JsonRows extends PlainRows {
             case DATE -> Digits::writeDate;
             case TIMESTAMP -> JsonRows::writeTimestamp;
             case TIMESTAMPTZ -> (micros, out, at) -> writeInstant(micros, zone, out, at);
+            case TIME -> (micros, out, at) -> Cells.write(ascii(TextFormat.format(type, micros)), out, at);
             default -> Digits::writeInteger;
         };
     }

@@ -128,7 +128,7 @@ final class ResultJson {
             case LongVector longs -> value(json, longs.type(), longs.values()[row], zone);
             case ObjectVector objects -> {
                 switch (objects.get(row)) {
-                    case String text when objects.type() == Type.JSON -> json.writeRawValue(text);
+                    case String text when objects.type().isJson() -> json.writeRawValue(text);
                     case String text -> json.writeString(text);
                     case Float number -> floating(json, number, number.toString());
                     case SqlArray array -> {
@@ -152,6 +152,7 @@ final class ResultJson {
             // A Z would make it name a moment, which it does not.
             case TIMESTAMP -> json.writeString(iso(value, Zone.UTC).replace("Z", ""));
             case TIMESTAMPTZ -> json.writeString(iso(value, zone));
+            case TIME -> json.writeString(TextFormat.format(type, value));
             default -> json.writeNumber(value);
         }
     }

@@ -61,7 +61,7 @@ final class Reading implements AutoCloseable {
     private final Cuts cuts;
     private final Request request;
     private final RequestSession own;
-    private final Instant now = Instant.now();
+    private Instant now = Instant.now();
     private final List<Targets> unchecked = new ArrayList<>();
     private final List<Targets> named = new ArrayList<>();
     private boolean mayBeginAgain = true;
@@ -105,6 +105,10 @@ final class Reading implements AutoCloseable {
     /** The {@code now} of date math. */
     Instant now() {
         return now;
+    }
+
+    void setNow(Instant given) {
+        now = given;
     }
 
     /** Empty until a statement has read an index. */

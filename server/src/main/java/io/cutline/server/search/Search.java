@@ -55,6 +55,7 @@ final class Search implements Job {
     private final Map<Integer, Map<String, String>> sources = new HashMap<>();
 
     private long total;
+    private boolean knowsTotal;
     private int rounds;
 
     Search(Reading reading, Targets targets, JsonNode request, SourceFilter source) {
@@ -100,7 +101,7 @@ final class Search implements Job {
         postFilters = QueryDsl.compile(body.get("post_filter"), targets, reading);
         sorting = new Sorting(body.get("sort"), body.get("search_after"), targets, reading.now());
         sortsSources = source.wanted() && from == 0 && sorting.narrowsEarly();
-        needsRanking = !sorting.isGiven() && conditions.stream().anyMatch(QueryDsl.Condition::ranks);
+        needsRanking = !sorting.isGiven() && ranks();
         aggregations = new Aggregations(reading, targets, Lists.map(conditions, QueryDsl.Condition::sql), body.json());
     }
 
@@ -112,7 +113,7 @@ final class Search implements Job {
         List<Step> steps = new ArrayList<>();
         if (rounds == 0 && size > 0) {
             steps.add(new Step(page(), this::addHit));
-        } else if (rounds == (size > 0 ? 1 : 0) && countUpTo >= 0) {
+        } else if (rounds == (size > 0 ? 1 : 0) && countUpTo >= 0 && !knowsTotal) {
             // A page that ends early tells the total, which saves a look-up its second statement.
             total = from + hits.size();
             if (continues || (hits.size() == size && !(needsRanking && size > 0)) || (hits.isEmpty() && from > 0)) {
@@ -200,6 +201,23 @@ final class Search implements Job {
                 BYTES_PER_HIT + row.stream().mapToLong(ObjectVector::widthOf).sum());
         hits.add(new Hit(Sorting.placeOf(row), (String) row.getLast(), version, sorting.shown(row)));
         whole.ifPresent(text -> addSource(hits.getLast().place(), hits.getLast().id(), text));
+    }
+
+    /** For a later page of a scroll, which need not count again. */
+    void setTotal(long known) {
+        total = known;
+        knowsTotal = true;
+    }
+
+    boolean ranks() {
+        return conditions.stream().anyMatch(QueryDsl.Condition::ranks);
+    }
+
+    /** Empty if no hit can follow. */
+    Optional<List<Object>> lastSortOfFullPage() {
+        return hits.isEmpty() || hits.size() < size
+                ? Optional.empty()
+                : Optional.of(hits.getLast().sort());
     }
 
     long total() {

@@ -24,6 +24,8 @@ import io.cutline.sql.Sessions;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -33,6 +35,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -83,10 +86,17 @@ public final class SearchEndpoints {
                     "GET POST",
                     indices + "/_search",
                     this::search,
-                    params(List.of(ofAnswers, OF_A_SEARCH, SourceFilter.PARAMS, List.of("sort"))));
+                    params(List.of(ofAnswers, OF_A_SEARCH, SourceFilter.PARAMS, List.of("sort", "scroll"))));
             users.add("GET POST", indices + "/_msearch", this::searchMany, params(List.of(ofAnswers)));
             users.add("GET POST", indices + "/_count", request -> count(request, countNow), params(List.of()));
         }
+        users.add("GET POST", "/_search/scroll", this::scroll, "scroll", "scroll_id", TOTAL_AS_NUMBER);
+        // No node keeps anything of a scroll.
+        users.add(
+                "DELETE",
+                "/_search/scroll",
+                _ -> Reply.of(200, Json.object().put("succeeded", true).put("num_freed", 0)),
+                "scroll_id");
         users.audited()
                 .add(
                         "POST",
@@ -150,11 +160,49 @@ public final class SearchEndpoints {
                         .put(colon < 0 ? key : key.substring(0, colon), colon < 0 ? "asc" : key.substring(colon + 1));
             }
         });
+        if (request.param("scroll").isPresent()) {
+            return firstPage(request, body);
+        }
         return answer(request, reading -> {
             limitTime(reading, request, List.of(body));
             Search search = search(reading, targets(reading, request), body, request);
             reading.run(search);
             return json -> write(json, search, request);
+        });
+    }
+
+    private Reply firstPage(Request request, ObjectNode body) {
+        TimeValue.parse("scroll", request.param("scroll").orElseThrow());
+        boolean isSorted = !Json.oneOrMany(body.path("sort")).isEmpty();
+        Scroll.prepare(body);
+        Instant now = Instant.now().truncatedTo(ChronoUnit.MILLIS);
+        return page(request, body, now, search -> {
+            if (!isSorted && search.ranks()) {
+                throw Options.unsupported(
+                        "a scroll by relevance", "hits have no scores. Give a [sort], such as [_doc]");
+            }
+        });
+    }
+
+    private Reply scroll(Request request) {
+        Scroll scroll = Scroll.of(
+                Options.of(bodyWith(List.of("scroll_id"), request), "a scroll", "scroll_id", "scroll")
+                        .required("scroll_id"),
+                request);
+        return page(scroll.as(request), scroll.body(), scroll.now(), search -> search.setTotal(scroll.total()));
+    }
+
+    private Reply page(Request request, ObjectNode body, Instant now, Consumer<Search> beforeRun) {
+        return answer(request, reading -> {
+            reading.setNow(now);
+            limitTime(reading, request, List.of(body));
+            Search search = search(reading, targets(reading, request), body, request);
+            beforeRun.accept(search);
+            reading.run(search);
+            return json -> {
+                json.writeStringField("_scroll_id", Scroll.idAfter(search, request, body, reading));
+                write(json, search, request);
+            };
         });
     }
 

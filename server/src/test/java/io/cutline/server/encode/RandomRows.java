@@ -27,6 +27,8 @@ public final class RandomRows {
             Type.TIMESTAMP,
             Type.TIMESTAMPTZ,
             Type.INTERVAL,
+            Type.TIME,
+            Type.JSONB,
             Type.TEXT,
             Type.TEXT,
             Type.TEXT);
@@ -87,6 +89,8 @@ public final class RandomRows {
                 long unit = any(List.of(1L, 1000L, 10_000L, 1_000_000L));
                 yield random.nextLong(-70_000_000_000_000_000L, 260_000_000_000_000_000L) / unit * unit;
             }
+            case TIME -> random.nextLong(86_400_000_001L);
+            case JSONB -> "{\"n\": " + any + "}";
             case INTERVAL -> new Interval(1, (int) (any % 100), any % 1_000_000);
             default -> odd ? any(ODD_TEXTS) : random.nextInt(500) == 0 ? "wide".repeat(100) : "text " + any;
         };

@@ -57,6 +57,8 @@ public final class Binder {
     private final List<Expr> named = new ArrayList<>();
 
     private int steps;
+    private long randoms;
+    private int recursions;
     private boolean otherText;
     private boolean bareIndex;
 
@@ -219,6 +221,24 @@ public final class Binder {
 
     boolean readsWorkTable(Node rows) {
         return workspace.reads(rows).intersects(workTablesRead);
+    }
+
+    /** Gives each call of {@code random()} a number of its own. */
+    long countRandom() {
+        return randoms++;
+    }
+
+    <T> T inRecursion(Supplier<T> binding) {
+        recursions++;
+        try {
+            return binding.get();
+        } finally {
+            recursions--;
+        }
+    }
+
+    boolean isInRecursion() {
+        return recursions > 0;
     }
 
     Expr now() {

@@ -34,4 +34,10 @@ public record Bound(
         boolean hasBareIndex,
         boolean readsCatalog,
         List<Effect> effects,
-        SubqueryRisk subqueryRisk) {}
+        SubqueryRisk subqueryRisk) {
+    /** Before the name of a setting that is NULL if it does not exist. */
+    public static final String OR_NULL = "\0?";
+
+    /** In place of a setting's name: a text that is new in each run. */
+    public static final String SEED = "\0seed";
+}

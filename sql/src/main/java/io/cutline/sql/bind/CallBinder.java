@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Binds calls: of aggregates, of functions about the server, and of all the others by way of {@link Typing}. */
@@ -77,11 +78,20 @@ final class CallBinder {
 
     Expr valueOrSet(Term.Call call) {
         if (Typing.isAggregate(call.name())) {
-            Expr value = aggregate(call, operands::bind);
-            requireOidsTaken(call);
-            return value;
+            Supplier<Expr> binding = () -> {
+                Expr value = aggregate(call, operands::bind);
+                if (!gathersJson(call)) {
+                    requireOidsTaken(call);
+                }
+                return value;
+            };
+            return call.over() == null && scope.aggregates() != null
+                    ? scope.aggregates().inAggregate(binding)
+                    : binding.get();
         } else if (call.over() != null || WindowBinder.isWindowFunction(call.name())) {
             return new WindowBinder(binder, scope, operands::bind).function(call);
+        } else if (call.name().equals("random") && call.args().isEmpty()) {
+            return new RandomBinder(binder, scope, operands).bind(call);
         } else if (call.name().equals("grouping")) {
             return grouping(call);
         }
@@ -182,13 +192,19 @@ final class CallBinder {
                     case "current_schema/0" -> new Expr.Literal(Type.TEXT, "public");
                     case "pg_typeof/1" ->
                         typeOf(args.getFirst(), args.getFirst().type().sqlName());
-                    case "current_setting/1" -> {
+                    case "current_setting/1", "current_setting/2" -> {
                         if (!(args.getFirst() instanceof Expr.Literal literal
                                 && literal.value() instanceof String setting)) {
                             throw ErrorCode.UNSUPPORTED.error(
                                     "current_setting of anything but a string literal is not supported");
                         }
-                        yield binder.setting(setting);
+                        if (args.size() > 1
+                                && !args.getLast().equals(Expr.TRUE)
+                                && !args.getLast().equals(Expr.FALSE)) {
+                            throw ErrorCode.UNSUPPORTED.error(
+                                    "current_setting with anything but true or false after the name is not supported");
+                        }
+                        yield binder.setting(args.getLast().equals(Expr.TRUE) ? Bound.OR_NULL + setting : setting);
                     }
                     default -> null;
                 });
@@ -238,12 +254,28 @@ final class CallBinder {
         Function<Typing.Aggregate, Expr> result = function -> call.over() == null
                 ? measure(function, call.distinct(), filter, namedBefore)
                 : new WindowBinder(binder, scope, terms).aggregate(call, function, filter);
-        return new OrderedAggregates(typing, terms, result)
-                .bind(call)
+        var ordered = new OrderedAggregates(typing, terms, result);
+        if (gathersJson(call)
+                && !call.withinGroup()
+                && (call.over() == null || call.order().isEmpty())) {
+            return new JsonBinder(binder, typing, scope)
+                    .aggregate(
+                            call,
+                            term -> operands.named(term, terms.apply(term)),
+                            value -> ordered.gather(call, value));
+        }
+        return ordered.bind(call)
                 .orElseGet(() -> result.apply(star ? typing.aggregate(call.name(), List.of()) : function(call, terms)));
     }
 
+    private static boolean gathersJson(Term.Call call) {
+        return call.name().equals("json_agg") || call.name().equals("jsonb_agg");
+    }
+
     private Expr measure(Typing.Aggregate function, boolean distinct, Expr filter, int namedBefore) {
+        if (distinct) {
+            function.args().forEach(arg -> Typing.requireComparable(arg.type()));
+        }
         List<Expr> inputs = Lists.concat(function.args(), filter == null ? List.of() : List.of(filter));
         Scope owner = owner(namedBefore);
         BitSet read = binder.workspace().reads(inputs);

@@ -120,7 +120,12 @@ final class CatalogBinder {
                 view.rows(),
                 Lists.concat(Lists.map(relation.attributes(), Relation.Attribute::name), List.copyOf(given.keySet())),
                 values,
-                Lists.map(values, value -> value.type() == Type.OID ? ObjectType.OID : ObjectType.NONE));
+                IntStream.range(0, values.size())
+                        .mapToObj(i -> i < relation.attributes().size()
+                                        && relation.attributes().get(i).isFunction()
+                                ? ObjectType.REGPROC
+                                : values.get(i).type() == Type.OID ? ObjectType.OID : ObjectType.NONE)
+                        .toList());
     }
 
     private static Expr absent(Relation.Attribute column) {
@@ -271,6 +276,12 @@ final class CatalogBinder {
                 typing.function(
                         "concat",
                         List.of(Typing.string(object.sqlName() + " \""), name, Typing.string("\" does not exist"))));
+        if (object == ObjectType.REGTYPE) {
+            // A look-up that no row of a join reaches is not run, but a filter below that join may still see its NULL.
+            Expr notRun = typing.isNull(function("to_regtype", List.of(typing.resolved(Typing.string("int4"))), at)
+                    .orElseThrow());
+            unknown = typing.caseWhen(List.of(notRun), List.of(Typing.nullLiteral()), unknown);
+        }
         Expr oid = function("to_" + object.sqlName(), List.of(name), at).orElseThrow();
         // The text may give the oid itself. For a regclass only a bare literal may, or the parameter that the plan
         // cache has made of one.

@@ -12,8 +12,11 @@ import java.util.List;
 public sealed interface Effect {
     int column();
 
-    /** {@code pg_cancel_backend}. The plan gives the pid. */
-    record Cancel(int column) implements Effect {}
+    /** {@code pg_cancel_backend}, or {@code pg_terminate_backend}. The plan gives the pid. */
+    record Cancel(int column, boolean endsSession) implements Effect {}
+
+    /** {@code pg_export_snapshot}. */
+    record ExportCut(int column) implements Effect {}
 
     /** {@code set_config}. The plan gives the value. */
     record Configure(int column, String name, boolean local) implements Effect {}
@@ -22,7 +25,7 @@ public sealed interface Effect {
     static List<Column> typed(List<Column> columns, List<Effect> effects) {
         List<Column> typed = new ArrayList<>(columns);
         for (Effect effect : effects) {
-            if (effect instanceof Cancel(int column)) {
+            if (effect instanceof Cancel(int column, boolean _)) {
                 typed.set(column, new Column(columns.get(column).name(), Type.BOOLEAN));
             }
         }

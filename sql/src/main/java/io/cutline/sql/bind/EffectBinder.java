@@ -26,8 +26,11 @@ final class EffectBinder {
 
     /** The argument that the plan must compute, or empty if the function has no effect. */
     Optional<Expr> bind(Term.Call call, List<Expr> args, Typing typing) {
-        if (call.name().equals("pg_cancel_backend") && args.size() == 1) {
-            effects.add(new Effect.Cancel(columnOf(call)));
+        if (call.name().equals("pg_export_snapshot") && args.isEmpty()) {
+            effects.add(new Effect.ExportCut(columnOf(call)));
+            return Optional.of(new Expr.Literal(Type.TEXT, ""));
+        } else if (call.name().matches("pg_(cancel|terminate)_backend") && args.size() == 1) {
+            effects.add(new Effect.Cancel(columnOf(call), call.name().contains("terminate")));
             return Optional.of(typing.cast(args.getFirst(), "int4", List.of()));
         } else if (!call.name().equals("set_config") || args.size() != 3) {
             return Optional.empty();

@@ -168,8 +168,16 @@ final class FromBinder {
                 .subList(
                         rows.columns().size() - calls.size() - 1, rows.columns().size());
         List<Field> fields = new ArrayList<>();
+        boolean namesColumn = written.name().matches("jsonb?_array_elements.*");
         for (int i = 0; i < each.size(); i++) {
-            fields.add(new Field(each.size() > 1 ? "unnest" : name, results.get(i), terms.objectOf(each.get(i))));
+            fields.add(new Field(
+                    each.size() > 1 ? "unnest" : namesColumn ? "value" : name,
+                    results.get(i),
+                    terms.objectOf(each.get(i))));
+        }
+        if (namesColumn && !name.equals("value") && !function.ordinality()) {
+            // The whole row of a function of one column is that column.
+            fields.add(new Field(name, results.getFirst(), ObjectType.NONE, true));
         }
         if (function.ordinality()) {
             fields.add(new Field("ordinality", results.getLast(), ObjectType.NONE));
@@ -204,8 +212,12 @@ final class FromBinder {
         List<Field> fields = source.names().fields();
         Iterator<String> names = QueryBinder.renamed(Lists.map(Names.shown(fields), Field::name), alias)
                 .iterator();
-        List<Field> renamed = Lists.map(
+        List<Field> all = Lists.map(
                 fields, field -> field.hidden() ? field : new Field(names.next(), field.value(), field.object()));
+        boolean namesTable =
+                Names.shown(all).stream().anyMatch(field -> field.name().equals(alias.table()));
+        List<Field> renamed = Lists.filter(
+                all, field -> !(namesTable && field.hidden() && field.name().equals(alias.table())));
         return new Source(source.rows(), Names.table(alias.table(), renamed));
     }
 

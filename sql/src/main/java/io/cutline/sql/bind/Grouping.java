@@ -31,6 +31,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -83,6 +84,8 @@ final class Grouping {
     private final boolean hasSets;
     private final WrittenCalls writtenCalls = new WrittenCalls();
     private boolean bySet;
+    private boolean hasRandom;
+    private int openAggregates;
 
     Grouping(Binder binder, Names names, List<Term> groupBy) {
         this.hasKeys = !groupBy.isEmpty();
@@ -132,6 +135,32 @@ final class Grouping {
         return hasSets;
     }
 
+    /** An aggregate that is yet to be bound is not known. */
+    boolean isKnownToGroup() {
+        return hasKeys || !measures.isEmpty();
+    }
+
+    Expr inAggregate(Supplier<Expr> binding) {
+        openAggregates++;
+        try {
+            return binding.get();
+        } finally {
+            openAggregates--;
+        }
+    }
+
+    boolean isInAggregate() {
+        return openAggregates > 0;
+    }
+
+    void noteRandom() {
+        hasRandom = true;
+    }
+
+    boolean hasRandom() {
+        return hasRandom;
+    }
+
     WrittenCalls written() {
         return writtenCalls;
     }
@@ -173,6 +202,7 @@ final class Grouping {
         List<Expr> written = new ArrayList<>();
         groupingSets = GroupingSets.of(items, term -> {
             written.add(keyOf.apply(term));
+            Typing.requireComparable(written.getLast().type());
             return written.getLast();
         });
         if (windows.areReadBy(written)) {

@@ -17,6 +17,7 @@ enum ObjectType {
     REGTYPE,
     REGNAMESPACE,
     REGROLE,
+    REGPROC,
     /** A number that is an object in some rows only. Which type wins depends on types that are not told apart here. */
     MIXED;
 
@@ -28,6 +29,7 @@ enum ObjectType {
             case "regtype", "_regtype" -> REGTYPE;
             case "regnamespace", "_regnamespace" -> REGNAMESPACE;
             case "regrole", "_regrole" -> REGROLE;
+            case "regproc" -> REGPROC;
             default -> NONE;
         };
     }

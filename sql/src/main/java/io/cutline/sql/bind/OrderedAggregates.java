@@ -76,11 +76,12 @@ final class OrderedAggregates {
                         Terms.isConstant(delimiter) ? delimiter : gather(call, delimiter)));
     }
 
-    private Expr gather(Term.Call call, Expr value) {
+    Expr gather(Term.Call call, Expr value) {
         List<Expr> args = new ArrayList<>(List.of(value));
         List<SortKey> order = new ArrayList<>();
         for (Query.Order written : call.order()) {
             Expr key = typing.resolved(terms.apply(written.term()));
+            Typing.requireComparable(key.type());
             if (!args.contains(key)) {
                 args.add(key);
             }

@@ -7,6 +7,7 @@ import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Expr.Ref;
 import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.Op;
+import io.cutline.core.expr.typing.Typing;
 import io.cutline.plan.algebra.Lists;
 import io.cutline.plan.algebra.Node;
 import io.cutline.plan.algebra.Terms;
@@ -129,7 +130,7 @@ final class QueryBinder {
         Node start = binder.finish(seed).rows();
         Node.WorkTable table = binder.newWorkTable(workspace.fresh(start.columns()));
         itself.put(with.name().table(), new Output(table, renamed(seed.names(), with.name()), seed.objects()));
-        Output step = body(last.operand(), scope);
+        Output step = binder.inRecursion(() -> body(last.operand(), scope));
         boolean distinct = last.operator() == SetOperator.UNION;
         if (!binder.isRead(table)) {
             Unified arms = unify(List.of(fields(seed), fields(step)), "UNION", last.at());
@@ -182,7 +183,7 @@ final class QueryBinder {
 
     private Output body(Query.Body body, Scope scope) {
         return switch (body) {
-            case Query.Select _ -> query(new Query(List.of(), body, List.of(), null, null), scope);
+            case Query.Select _ -> query(new Query(List.of(), body, List.of(), null, null, false), scope);
             case Query.Nested nested -> query(nested.query(), scope);
             case Query.Values values -> values(values.rows(), scope);
             case Query.Compound compound -> compound(compound, scope);
@@ -236,6 +237,9 @@ final class QueryBinder {
 
     /** The result may have duplicates. */
     private Node combine(SetOperator operator, Node left, Node right, List<List<Expr>> typed) {
+        if (operator != SetOperator.UNION_ALL) {
+            typed.getFirst().forEach(column -> Typing.requireComparable(column.type()));
+        }
         Node first = typed.getFirst().equals(left.columns()) && left instanceof Node.Union
                 ? left
                 : computed(left, typed.getFirst());

@@ -4,7 +4,12 @@ import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Expr.Ref;
+import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.SortKey;
+import io.cutline.core.expr.WindowCall;
+import io.cutline.core.expr.WindowCall.Bound.Side;
+import io.cutline.core.expr.eval.Folding;
+import io.cutline.core.expr.typing.Typing;
 import io.cutline.plan.algebra.Lists;
 import io.cutline.plan.algebra.Node;
 import io.cutline.plan.algebra.Ordering;
@@ -109,6 +114,10 @@ final class SelectBinder {
         }
         Optional<Node.Expand> expanded = grouping.sets().run(rows, values, overRows);
         if (expanded.isPresent()) {
+            if (grouping.hasRandom()) {
+                throw ErrorCode.UNSUPPORTED.error(
+                        "random() beside a set-returning function is not supported: put that in FROM");
+            }
             rows = expanded.get();
             if (!orderBy.isEmpty() && !select.distinct() && distinctOn.isEmpty()) {
                 // What one row gives stays in its order.
@@ -187,7 +196,7 @@ final class SelectBinder {
 
     /** Where a key's value is, which is added if it is not selected. */
     private int position(Term term, String clause, TermBinder terms) {
-        return selected(term, clause).orElseGet(() -> {
+        int position = selected(term, clause).orElseGet(() -> {
             Expr value = binder.typing().resolved(terms.bind(term));
             if (!values.contains(value)) {
                 values.add(value);
@@ -195,6 +204,8 @@ final class SelectBinder {
             }
             return values.indexOf(value);
         });
+        Typing.requireComparable(values.get(position).type());
+        return position;
     }
 
     /** Unlike ORDER BY, GROUP BY takes a name for a column of FROM before it takes it for a column of the result. */
@@ -278,6 +289,7 @@ final class SelectBinder {
     }
 
     private Node distinct(Node rows) {
+        values.forEach(value -> Typing.requireComparable(value.type()));
         Projection columns = new Projection(workspace);
         values.replaceAll(value -> columns.add(binder.typing().resolved(value)));
         return columns.over(rows).distinct();
@@ -317,7 +329,40 @@ final class SelectBinder {
         List<SortKey> keys =
                 computed(implied.map(order -> order.keysAmong(values)).orElse(orderBy), columns);
         Node input = columns.over(implied.map(Ordering::rows).orElse(rows));
-        return new Output(new Node.Sort(input, List.of(), keys, offset, limit), names, selected, objects);
+        return new Output(
+                query.withTies()
+                        ? withTies(input, keys, offset, limit)
+                        : new Node.Sort(input, List.of(), keys, offset, limit),
+                names,
+                selected,
+                objects);
+    }
+
+    /** The last row that a LIMIT would keep has the highest rank that is kept. */
+    private Node withTies(Node input, List<SortKey> keys, Expr offset, Expr limit) {
+        Typing typing = binder.typing();
+        Ref rank = workspace.fresh(Type.BIGINT);
+        var all = new WindowCall.Frame(
+                WindowCall.Frame.Unit.RANGE,
+                new WindowCall.Bound(Side.UNBOUNDED_PRECEDING, List.of()),
+                new WindowCall.Bound(Side.CURRENT_ROW, List.of()),
+                WindowCall.Frame.Exclusion.NONE);
+        Node ranked = new Node.Window(
+                input,
+                List.of(),
+                keys,
+                List.of(new WindowCall(WindowCall.Kind.RANK, Type.BIGINT, List.of(), Optional.empty(), all)),
+                List.of(rank));
+        Expr zero = Typing.number("0");
+        Expr highest = typing.caseWhen(
+                List.of(typing.operator(">", limit, zero), typing.operator("=", limit, zero)),
+                List.of(typing.operator("+", limit, typing.function("coalesce", List.of(offset, zero))), zero),
+                Exprs.raising(
+                        ErrorCode.BAD_REQUEST.error(
+                                "the count of FETCH FIRST ... WITH TIES must not be null or negative"),
+                        Type.BIGINT));
+        Node kept = Unnester.filter(workspace, ranked, typing.operator("<=", rank, Folding.fold(highest)));
+        return new Node.Sort(kept, List.of(), keys, offset, Node.NO_LIMIT);
     }
 
     /** Without ORDER BY, the order of the input shows in what a LIMIT keeps and in what a client gets. */

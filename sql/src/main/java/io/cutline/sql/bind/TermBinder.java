@@ -247,7 +247,9 @@ final class TermBinder {
             case Term.Array array -> arrays.of(array.items());
             case Term.ArrayOfRows array -> arrays.of(subquery(array.query()));
             case Term.Subscript subscript ->
-                typing.subscript(expr(subscript.array()), Lists.map(subscript.places(), this::expr));
+                typing.subscript(
+                        expr(subscript.array()),
+                        Lists.map(subscript.places(), place -> placeIn(subscript.array(), expr(place))));
             case Term.Elementwise test -> arrays.elementwise(test);
             case Term.GroupingSets _ -> throw new IllegalStateException("grouping sets stand only in GROUP BY");
             case Term.Scalar scalar -> scalar(scalar);
@@ -318,11 +320,6 @@ final class TermBinder {
             return arrays.cast(cast);
         } else if (objectOf(cast).isObject()) {
             return castToObject(cast);
-        } else if (cast.type().equals("regproc")) {
-            binder.noteOtherText();
-            return binder.catalog()
-                    .function("regprocin", List.of(expr(cast.operand())), cast.at())
-                    .orElseThrow();
         } else if (Typing.type(cast.type()) == Type.TEXT) {
             if (!cast.type().equals("text")) {
                 binder.noteOtherText();
@@ -390,6 +387,10 @@ final class TermBinder {
         } else if (!OPPOSITES.containsKey(symbol)) {
             Field first = field(left);
             Field second = field(right);
+            if ((symbol.equals("%") || symbol.equals("<->"))
+                    && (first.value().type() == Type.TEXT || second.value().type() == Type.TEXT)) {
+                return bySimilarity(symbol, conversions.converted(first), conversions.converted(second));
+            }
             // A pattern is matched against the padding too.
             Expr value = typing.operator(
                     symbol,
@@ -416,6 +417,27 @@ final class TermBinder {
             order = Exprs.or(List.of(strict.get(i), Exprs.and(List.of(equal.get(i), order))));
         }
         return order;
+    }
+
+    /** The catalog's vectors start at 0 in PostgreSQL. A place that is computed most often comes from the array's own bounds. */
+    private Expr placeIn(Term array, Expr place) {
+        boolean isVector = array instanceof Term.Name name
+                && name.parts().getLast().matches("ind(key|class|option|collation)|proargtypes")
+                && scope.outwards()
+                        .flatMap(level -> level.names().fields().stream())
+                        .anyMatch(field -> field.name().matches("indexrelid|pronamespace"));
+        return isVector && (place instanceof Expr.Literal || place instanceof Expr.Param)
+                ? typing.operator("+", place, Typing.number("1"))
+                : place;
+    }
+
+    /** The operators of {@code pg_trgm}. */
+    private Expr bySimilarity(String symbol, Expr left, Expr right) {
+        Expr similarity = typing.function("similarity", List.of(left, right));
+        return symbol.equals("%")
+                ? typing.operator(
+                        ">=", similarity, typing.coerce(binder.setting("pg_trgm.similarity_threshold"), Type.DOUBLE))
+                : typing.operator("-", typing.coerce(Typing.number("1"), Type.REAL), similarity);
     }
 
     /** One side must be text before any object is named. */

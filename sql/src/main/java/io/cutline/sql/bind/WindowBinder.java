@@ -140,6 +140,8 @@ final class WindowBinder {
                 window.order(),
                 key -> new SortKey(
                         input(typing.resolved(terms.apply(key.term()))), key.descending(), key.nullsFirst()));
+        Lists.concat(partition, Lists.map(order, SortKey::column))
+                .forEach(key -> Typing.requireComparable(inputs.get(key).type()));
         if (written.unit() == Frame.Unit.GROUPS && order.isEmpty()) {
             throw ErrorCode.WINDOWING_ERROR.error("GROUPS mode requires an ORDER BY clause");
         }

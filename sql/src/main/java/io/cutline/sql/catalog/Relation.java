@@ -14,8 +14,11 @@ import java.util.Optional;
 
 /** One of PostgreSQL's system tables or views, as {@code relations.txt} describes it. */
 public record Relation(String schema, String name, long oid, List<Attribute> attributes) {
-    /** @param notNull whether PostgreSQL promises a value */
-    public record Attribute(String name, Type type, boolean notNull) {}
+    /**
+     * @param notNull whether PostgreSQL promises a value
+     * @param isFunction whether it is a {@code regproc}
+     */
+    public record Attribute(String name, Type type, boolean notNull, boolean isFunction) {}
 
     private static final Map<String, Relation> BY_NAME = read();
 
@@ -48,7 +51,8 @@ public record Relation(String schema, String name, long oid, List<Attribute> att
         int colon = written.indexOf(':');
         return new Attribute(
                 written.substring(0, colon),
-                Typing.type(written.substring(colon + 1).replace("!", "")),
-                written.endsWith("!"));
+                Typing.type(written.substring(colon + 1).replace("!", "").replace("regproc", "oid")),
+                written.endsWith("!"),
+                written.contains(":regproc"));
     }
 }

@@ -110,9 +110,9 @@ final class AccessParser {
         if (tokens.accept("reset", "all")) {
             Limit.Resource.inForce().forEach(resource -> limits.put(resource, 0L));
         } else if (tokens.accept("reset")) {
-            limits.put(Limit.Resource.named(tokens.name()), 0L);
+            limits.put(resource(), 0L);
         } else if (tokens.accept("set")) {
-            Limit.Resource resource = Limit.Resource.named(tokens.name());
+            Limit.Resource resource = resource();
             if (!tokens.acceptAny("=", "to")) {
                 throw tokens.unexpected("= or TO");
             }
@@ -133,6 +133,11 @@ final class AccessParser {
         }
         return done(
                 "ALTER ROLE", _ -> List.of(new AccessChange.PutRole(name, Expect.EXISTING, Optional.empty(), limits)));
+    }
+
+    private Limit.Resource resource() {
+        tokens.accept("cutline", ".");
+        return Limit.Resource.named(tokens.name());
     }
 
     private Statement.Access drop(boolean user) {

@@ -15,7 +15,7 @@ import java.util.Set;
 final class CopyParser {
     private static final Set<String> OPTIONS = Tokens.words("format header delimiter null");
     private static final Set<String> UNSUPPORTED =
-            Tokens.words("quote escape force force_quote force_not_null force_null encoding freeze binary");
+            Tokens.words("quote escape force force_quote force_not_null force_null encoding freeze");
 
     /** After a backslash, these would mean something else in the text format. */
     private static final String NOT_TEXT_DELIMITERS = "\\.abcdefghijklmnopqrstuvwxyz0123456789";
@@ -99,6 +99,8 @@ final class CopyParser {
             refuseUnsupported();
             if (tokens.accept("csv")) {
                 set("format", "csv");
+            } else if (tokens.accept("binary")) {
+                set("format", "binary");
             } else if (tokens.accept("header")) {
                 set("header", "true");
             } else if (tokens.sees("delimiter") || tokens.sees("null")) {
@@ -124,6 +126,14 @@ final class CopyParser {
     }
 
     private CopyFormat format() {
+        if ("binary".equals(options.get("format"))) {
+            if (options.containsKey("delimiter") || options.containsKey("null")) {
+                throw ErrorCode.SYNTAX_ERROR.error("cannot specify DELIMITER or NULL in BINARY mode");
+            } else if (hasHeader()) {
+                throw ErrorCode.UNSUPPORTED.error("cannot specify HEADER in BINARY mode");
+            }
+            return CopyFormat.BINARY;
+        }
         boolean csv = isCsv();
         String delimiter = options.getOrDefault("delimiter", csv ? "," : "\t");
         String nullText = options.getOrDefault("null", csv ? "" : "\\N");
@@ -144,7 +154,7 @@ final class CopyParser {
         return switch (format) {
             case "csv" -> true;
             case "text" -> false;
-            case "binary" -> throw ErrorCode.UNSUPPORTED.error("COPY format BINARY is not supported");
+
             default -> throw ErrorCode.BAD_REQUEST.error("COPY format \"", format, "\" not recognized");
         };
     }

@@ -5,11 +5,16 @@ import io.cutline.core.memory.MemoryAccount;
 import io.cutline.sql.parse.Token.Kind;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Splits text into statements of tokens. */
 public final class Lexer {
     private static final String OPERATOR_CHARS = "+-*/<>=~!@#%^&|`?";
     private static final int MAX_OPERATOR_LENGTH = 63;
+    private static final String CUT_KEY = "cutline.cut_key";
+    private static final Pattern KEY_IN_COMMENT = Pattern.compile("cutline\\.cut_key\\s*+=\\s*+'([^']*+)'");
     private static final int MAX_TOKENS = 2_000_000;
     private static final int TOKENS_PER_CHARGE = 64;
 
@@ -24,6 +29,7 @@ public final class Lexer {
 
     private final String text;
     private int at;
+    private Optional<String> cutKey = Optional.empty();
 
     private Lexer(String text) {
         this.text = text;
@@ -59,6 +65,18 @@ public final class Lexer {
             }
         }
         throw ErrorCode.TOO_COMPLEX.error("the query has more than ", MAX_TOKENS, " tokens");
+    }
+
+    /** The first cut key that a comment names. The text must have been read as {@link #statements}. */
+    public static Optional<String> cutKeyIn(String text) {
+        if (!text.contains(CUT_KEY)) {
+            return Optional.empty();
+        }
+        Lexer lexer = new Lexer(text);
+        while (lexer.cutKey.isEmpty() && lexer.at < text.length()) {
+            lexer.next();
+        }
+        return lexer.cutKey;
     }
 
     private Token next() {
@@ -114,6 +132,10 @@ public final class Lexer {
             depth += change;
             at += change == 0 ? 1 : 2;
         } while (depth > 0);
+        Matcher key = KEY_IN_COMMENT.matcher(text).region(start, at);
+        if (cutKey.isEmpty() && key.find()) {
+            cutKey = Optional.of(key.group(1));
+        }
     }
 
     /** Strings with only blanks between them, a line break among those, are one string. */

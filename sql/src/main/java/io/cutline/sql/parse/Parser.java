@@ -1,6 +1,9 @@
 package io.cutline.sql.parse;
 
 import io.cutline.core.ErrorCode;
+import io.cutline.core.data.Type;
+import io.cutline.core.expr.typing.Typing;
+import io.cutline.plan.algebra.Lists;
 import io.cutline.sql.parse.Statement.Assign;
 import io.cutline.sql.parse.Statement.Mode;
 import io.cutline.sql.parse.Token.Kind;
@@ -72,6 +75,12 @@ public final class Parser {
         } else if (tokens.accept("deallocate")) {
             tokens.accept("prepare");
             return new Statement.Deallocate(tokens.accept("all") ? null : tokens.name());
+        } else if (tokens.accept("prepare")) {
+            return prepare();
+        } else if (tokens.accept("execute")) {
+            return new Statement.Execute(
+                    tokens.name(),
+                    tokens.sees("(") ? tokens.inParentheses(() -> tokens.list(this::argument)) : List.of());
         } else if (AccessParser.comesNext(tokens)) {
             return new AccessParser(tokens).statement();
         } else if (ViewParser.comesNext(tokens)) {
@@ -101,6 +110,37 @@ public final class Parser {
         return new Statement.Read(new QueryParser(tokens).query(), mode);
     }
 
+    private Statement prepare() {
+        tokens.refuse("PREPARE TRANSACTION", "transaction");
+        String name = tokens.name();
+        List<Type> types = tokens.sees("(") ? tokens.inParentheses(() -> tokens.list(this::parameterType)) : List.of();
+        tokens.expect("as");
+        int start = tokens.mark();
+        refuseOtherCommands(tokens);
+        new QueryParser(tokens).query();
+        return new Statement.Prepare(
+                name, types, Lists.concat(tokens.takenSince(start), List.of(new Token(Kind.END, "", tokens.at()))));
+    }
+
+    /** As in PostgreSQL, its length or precision says nothing. */
+    private Type parameterType() {
+        int at = tokens.at();
+        String name = new TypeParser(tokens).castOf(null, at).type();
+        if (name.equals("name") || name.equals("oid")) {
+            throw SqlException.unsupported("a parameter of type " + name + " in PREPARE", at);
+        }
+        return name.equals("unknown") ? Type.UNKNOWN : Typing.type(name);
+    }
+
+    private List<Token> argument() {
+        int start = tokens.mark();
+        new TermParser(tokens, () -> {
+                    throw SqlException.unsupported("a subquery in a parameter of EXECUTE", tokens.at());
+                })
+                .term();
+        return List.copyOf(tokens.takenSince(start));
+    }
+
     static void refuseOtherCommands(Tokens tokens) {
         if (tokens.peek().isIn(UNSUPPORTED)) {
             throw new SqlException(
@@ -121,8 +161,10 @@ public final class Parser {
         tokens.refuse("SET ROLE", "role");
         tokens.refuse("SET CONSTRAINTS", "constraints");
         if (tokens.accept("transaction")) {
-            tokens.refuse("SET TRANSACTION SNAPSHOT", "snapshot");
-            return new Statement.SetModes(modes(true));
+            return tokens.accept("snapshot")
+                    ? new Statement.ImportCut(
+                            tokens.take(Kind.STRING, "a string").text())
+                    : new Statement.SetModes(modes(true));
         }
         if (tokens.accept("time", "zone", "interval")) {
             return new Assign("timezone", zoneInterval(), local);

@@ -4,7 +4,7 @@ import io.cutline.core.expr.WindowCall;
 import java.util.List;
 
 /** A query as it was written. A clause that was left out is empty, or null if it is a single term. */
-public record Query(List<With> with, Body body, List<Order> orderBy, Term offset, Term limit) {
+public record Query(List<With> with, Body body, List<Order> orderBy, Term offset, Term limit, boolean withTies) {
     public boolean isOrderedOrCut() {
         return !orderBy.isEmpty() || offset != null || limit != null;
     }

@@ -45,6 +45,15 @@ final class QueryParser {
         List<Query.Order> orderBy = terms.orderBy();
         Term offset = offset();
         Term limit = limit();
+        boolean withTies = limit != null
+                && tokens.takenSince(tokens.mark() - 2).getFirst().is("with")
+                && tokens.takenSince(tokens.mark() - 1).getFirst().is("ties");
+        if (withTies
+                && orderBy.isEmpty()
+                && !(body instanceof Query.Nested(Query inner)
+                        && !inner.orderBy().isEmpty())) {
+            throw new SqlException(ErrorCode.SYNTAX_ERROR, "WITH TIES cannot be specified without ORDER BY clause", at);
+        }
         offset = offset == null ? offset() : offset;
         tokens.refuse("FOR UPDATE or FOR SHARE", "for");
         tokens.ascendTo(level);
@@ -56,9 +65,10 @@ final class QueryParser {
                     inner.body(),
                     either("ORDER BY", orderBy, inner.orderBy(), List.of(), at),
                     either("OFFSET", offset, inner.offset(), null, at),
-                    either("LIMIT", limit, inner.limit(), null, at));
+                    either("LIMIT", limit, inner.limit(), null, at),
+                    withTies || inner.withTies());
         }
-        return new Query(counted(with, namedBefore), body, orderBy, offset, limit);
+        return new Query(counted(with, namedBefore), body, orderBy, offset, limit, withTies);
     }
 
     private static <T> T either(String clause, T outer, T inner, T absent, int at) {
@@ -127,8 +137,9 @@ final class QueryParser {
         if (!tokens.accept("row")) {
             tokens.expect("rows");
         }
-        tokens.refuse("WITH TIES", "with");
-        tokens.expect("only");
+        if (!tokens.accept("with", "ties")) {
+            tokens.expect("only");
+        }
         return count;
     }
 

@@ -26,6 +26,9 @@ public sealed interface Statement {
     /** DECLARE. Like COPY's, its query is a statement of its own. */
     record Declare(String name, List<Token> query, boolean held, boolean binary) implements Statement {}
 
+    /** @param arguments the text of each, which is an expression */
+    record Execute(String name, List<List<Token>> arguments) implements Statement {}
+
     /** A statement that needs no plan. Most are about the session itself. */
     sealed interface Command extends Statement {}
 
@@ -56,6 +59,12 @@ public sealed interface Statement {
     record SeenColumn(String name, Optional<Type> type) {}
 
     record DropView(List<String> names, boolean ifExists, boolean cascade) implements Command {}
+
+    /** @param types those that it names, of its first parameters */
+    record Prepare(String name, List<Type> types, List<Token> query) implements Command {}
+
+    /** SET TRANSACTION SNAPSHOT. */
+    record ImportCut(String id) implements Command {}
 
     /** No statement at all. */
     record Empty() implements Command {}

@@ -61,7 +61,7 @@ final class TypeParser {
     Term.Cast castOf(Term operand, int at) {
         tokens.accept("pg_catalog", ".");
         tokens.refuse("the type national character", "national");
-        String name = internalName();
+        String name = tokens.accept("information_schema", ".") ? domainBase() : internalName();
         tokens.refuse("a type of the schema " + name, ".");
         List<Integer> modifiers = modifiers();
         if (name.equals("timestamp") || name.equals("time")) {
@@ -84,6 +84,19 @@ final class TypeParser {
             tokens.expect("]");
         }
         return new Term.Cast(operand, name, modifiers, at);
+    }
+
+    /** The type under one of the standard's domains. */
+    private String domainBase() {
+        int at = tokens.at();
+        String name = tokens.label();
+        return switch (name) {
+            case "cardinal_number" -> "int4";
+            case "character_data", "yes_or_no" -> "varchar";
+            case "sql_identifier" -> "name";
+            case "time_stamp" -> "timestamptz";
+            default -> throw SqlException.unsupported("the type information_schema." + name, at);
+        };
     }
 
     private String internalName() {

@@ -69,11 +69,15 @@ public final class Activity implements MeterBinder {
             CancellationToken watch,
             long startNanos) {}
 
+    private record Connection(Caller caller, Runnable end) {}
+
     private record Kept(Ended ended, BooleanSupplier loginHolds) {}
 
     private final LongSupplier nanoTime;
     private final InstantSource clock;
     private final Map<Long, Entry> entries = new ConcurrentHashMap<>();
+    private final Map<Integer, Connection> connections = new ConcurrentHashMap<>();
+    private final StatementCosts costs = new StatementCosts();
     private final AtomicLong lastId = new AtomicLong();
     private volatile Optional<Timer> durations = Optional.empty();
     private volatile Map<String, Counter> failures = Map.of();
@@ -139,6 +143,29 @@ public final class Activity implements MeterBinder {
         return entry.isPresent();
     }
 
+    List<StatementCosts.OfShape> costs(Caller viewer, int most) {
+        return costs.list((author, loginHolds) -> maySee(viewer, author, loginHolds), most);
+    }
+
+    /** Gives what takes the connection off the list. */
+    Runnable connect(Caller caller, int processId, Runnable end) {
+        Connection connection = new Connection(caller, end);
+        connections.put(processId, connection);
+        return () -> connections.remove(processId, connection);
+    }
+
+    /** Ends a session's connection, or cancels the queries of one that has none. False if the caller can see no such session. */
+    boolean terminate(int processId, Caller caller) {
+        Optional<Connection> connection =
+                Optional.ofNullable(connections.get(processId)).filter(found -> maySee(caller, found.caller()));
+        connection.ifPresent(found -> found.end().run());
+        List<Running> queries = running(caller).stream()
+                .filter(query -> query.processId() == processId)
+                .toList();
+        queries.forEach(query -> cancel(query.id(), caller));
+        return connection.isPresent() || !queries.isEmpty();
+    }
+
     /** The query is listed until its watch is closed. */
     void begin(Caller caller, int processId, String application, List<Token> tokens, CancellationToken watch) {
         long id = lastId.incrementAndGet();
@@ -156,6 +183,10 @@ public final class Activity implements MeterBinder {
         if (failure.isPresent() && !failures.isEmpty()) {
             failures.getOrDefault(sqlState.substring(0, 2), failures.get("")).increment();
         }
+        costs.add(
+                entry.caller(),
+                entry.tokens(),
+                entry.watch().cost(query.elapsed().toNanos(), failure.isPresent()));
         Ended ended = new Ended(query, clock.millis(), sqlState, error);
         synchronized (this) {
             (slow || failure.isPresent() ? notable : ordinary)

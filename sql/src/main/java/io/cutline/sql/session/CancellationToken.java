@@ -14,6 +14,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -32,6 +33,10 @@ final class CancellationToken implements AutoCloseable {
 
     private Consumer<Optional<CutlineException>> closed = _ -> {};
     private Optional<Ticket> ticket = Optional.empty();
+
+    private final AtomicLong rows = new AtomicLong();
+    private final AtomicLong waitNanos = new AtomicLong();
+    private volatile long cpuNanos;
 
     /** @param timeout zero for none */
     CancellationToken(Scheduler scheduler, Duration timeout) {
@@ -97,12 +102,31 @@ final class CancellationToken implements AutoCloseable {
     /** Waits until the statement may begin. The ticket is closed with this. */
     void awaitAdmission(Ticket given) {
         ticket = Optional.of(given);
-        await(given.admitted());
+        awaitQueue(given.admitted());
     }
 
     /** Empty unless the statement came through the door. */
     Optional<Team> team() {
         return ticket.map(Ticket::team);
+    }
+
+    private void awaitQueue(CompletableFuture<?> place) {
+        long since = scheduler.nanoTime();
+        try {
+            await(place);
+        } finally {
+            waitNanos.addAndGet(scheduler.nanoTime() - since);
+        }
+    }
+
+    void countRows(int more) {
+        rows.addAndGet(more);
+    }
+
+    /** Of the statement, which has ended after this long. */
+    StatementCosts.Cost cost(long elapsedNanos, boolean failed) {
+        return new StatementCosts.Cost(
+                1, failed ? 1 : 0, rows.get(), elapsedNanos, elapsedNanos, elapsedNanos, cpuNanos, waitNanos.get());
     }
 
     /** Does work that a client is waiting for. Between such calls the statement goes at its client's pace. */
@@ -132,6 +156,7 @@ final class CancellationToken implements AutoCloseable {
     }
 
     void used(long cpuNanos) {
+        this.cpuNanos = cpuNanos;
         ticket.ifPresent(held -> held.used(cpuNanos));
     }
 

@@ -1,10 +1,13 @@
 package io.cutline.sql.session;
 
+import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.access.Caller;
 import io.cutline.core.access.Rights;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Transport;
+import io.cutline.core.wire.Since;
+import io.cutline.core.wire.WireLevel;
 import io.cutline.metadata.MetadataView;
 import io.cutline.metadata.NodeInfo;
 import io.cutline.plan.algebra.Lists;
@@ -53,6 +56,19 @@ public final class ClusterActivity {
 
     public record Cancel(Viewer viewer, List<Long> queries) {}
 
+    @Since(9)
+    public record AskCosts(Viewer viewer) {}
+
+    @Since(9)
+    public record Terminate(Viewer viewer, int processId) {}
+
+    @Since(9)
+    public record Terminated(String node, boolean answered, boolean found) {}
+
+    public static final Rpc<AskCosts, StatementCosts.OfNode> COSTS =
+            Rpc.of("sql.costs", Rpc.Lane.QUERY, AskCosts.class, StatementCosts.OfNode.class);
+    public static final Rpc<Terminate, Terminated> TERMINATE =
+            Rpc.of("sql.terminate", Rpc.Lane.QUERY, Terminate.class, Terminated.class);
     public static final Rpc<Viewer, Listing> LIST = Rpc.of("sql.activity", Rpc.Lane.QUERY, Viewer.class, Listing.class);
     public static final Rpc<Viewer, History> HISTORY =
             Rpc.of("sql.history", Rpc.Lane.QUERY, Viewer.class, History.class);
@@ -77,6 +93,22 @@ public final class ClusterActivity {
                 HISTORY,
                 (_, viewer) -> CompletableFuture.supplyAsync(
                         () -> new History(transport.self(), true, own.ended(viewer.caller(), viewer.most())),
+                        Thread::startVirtualThread));
+        transport.serve(
+                COSTS,
+                (_, ask) -> CompletableFuture.supplyAsync(
+                        () -> new StatementCosts.OfNode(
+                                transport.self(),
+                                true,
+                                own.costs(ask.viewer().caller(), ask.viewer().most())),
+                        Thread::startVirtualThread));
+        transport.serve(
+                TERMINATE,
+                (_, ask) -> CompletableFuture.supplyAsync(
+                        () -> new Terminated(
+                                transport.self(),
+                                true,
+                                own.terminate(ask.processId(), ask.viewer().caller())),
                         Thread::startVirtualThread));
         transport.serve(
                 CANCEL,
@@ -104,16 +136,47 @@ public final class ClusterActivity {
 
     /** @param most zero for all */
     CompletableFuture<List<Listing>> list(Caller caller, int most) {
-        return ask(LIST, caller, most, node -> new Listing(node, false, List.of(), false));
+        return ask(LIST, viewer -> viewer, caller, most, node -> new Listing(node, false, List.of(), false));
     }
 
     public CompletableFuture<List<History>> history(Caller caller) {
-        return ask(HISTORY, caller, MOST_LISTED, node -> new History(node, false, List.of()));
+        return ask(HISTORY, viewer -> viewer, caller, MOST_LISTED, node -> new History(node, false, List.of()));
+    }
+
+    CompletableFuture<List<StatementCosts.OfNode>> costs(Caller caller) {
+        WireLevel.require(WireLevel.of(AskCosts.class), "pg_stat_statements");
+        return ask(
+                COSTS, AskCosts::new, caller, MOST_LISTED, node -> new StatementCosts.OfNode(node, false, List.of()));
+    }
+
+    /** Ends a session, idle or not, and says whether there was one. */
+    CompletableFuture<Boolean> terminate(int processId, Caller caller) {
+        WireLevel.require(WireLevel.of(Terminate.class), "pg_terminate_backend");
+        return ask(
+                        TERMINATE,
+                        viewer -> new Terminate(viewer, processId),
+                        caller,
+                        0,
+                        node -> new Terminated(node, false, false))
+                .thenApply(replies -> {
+                    boolean found = replies.stream().anyMatch(Terminated::found);
+                    List<String> silent = Lists.map(
+                            Lists.filter(replies, reply -> !reply.answered() && !isDown(reply.node())),
+                            Terminated::node);
+                    if (!found && !silent.isEmpty()) {
+                        throw unanswered(processId, silent);
+                    }
+                    return found;
+                });
+    }
+
+    private static CutlineException unanswered(long processId, List<String> silent) {
+        return ErrorCode.UNAVAILABLE.error("pid ", processId, " may be on nodes ", silent, ", which did not answer");
     }
 
     /** Gives a reply for each node that takes queries, and waits for none that is known to be down. */
-    private <R> CompletableFuture<List<R>> ask(
-            Rpc<Viewer, R> rpc, Caller caller, int most, Function<String, R> silence) {
+    private <Q, R> CompletableFuture<List<R>> ask(
+            Rpc<Q, R> rpc, Function<Viewer, Q> request, Caller caller, int most, Function<String, R> silence) {
         List<String> nodes = Stream.concat(
                         Stream.of(transport.self()),
                         catalog.state().nodes().values().stream()
@@ -126,7 +189,9 @@ public final class ClusterActivity {
                 nodes,
                 node -> isDown(node)
                         ? CompletableFuture.completedFuture(silence.apply(node))
-                        : transport.call(node, rpc, viewer, TIMEOUT).exceptionally(_ -> silence.apply(node)));
+                        : transport
+                                .call(node, rpc, request.apply(viewer), TIMEOUT)
+                                .exceptionally(_ -> silence.apply(node)));
         return CompletableFuture.allOf(replies.toArray(CompletableFuture[]::new))
                 .thenApply(_ -> Lists.map(replies, CompletableFuture::join));
     }
@@ -156,7 +221,7 @@ public final class ClusterActivity {
                     processId,
                     "; cancel the query on its own node, over REST");
         } else if (found.isEmpty() && !silent.isEmpty()) {
-            throw ErrorCode.UNAVAILABLE.error("pid ", processId, " may be on nodes ", silent, ", which did not answer");
+            throw unanswered(processId, silent);
         } else if (found.isEmpty()) {
             return CompletableFuture.completedFuture(false);
         }

@@ -37,6 +37,7 @@ final class Effects implements UnaryOperator<Batch> {
 
     @Override
     public Batch apply(Batch batch) {
+        watch.countRows(batch.rows());
         if (effects.isEmpty()) {
             return batch;
         }
@@ -48,9 +49,15 @@ final class Effects implements UnaryOperator<Batch> {
             columns.set(
                     effect.column(),
                     switch (effect) {
-                        case Effect.Cancel _ ->
+                        case Effect.ExportCut _ ->
                             Vector.of(
-                                    Type.BOOLEAN, Lists.map(arguments, pid -> pid == null ? null : cancel((Long) pid)));
+                                    Type.TEXT, Lists.map(arguments, _ -> Long.toString(transaction.exportCut(watch))));
+                        case Effect.Cancel cancel ->
+                            Vector.of(
+                                    Type.BOOLEAN,
+                                    Lists.map(
+                                            arguments,
+                                            pid -> pid == null ? null : cancel((Long) pid, cancel.endsSession())));
                         case Effect.Configure setting ->
                             Vector.of(Type.TEXT, Lists.map(arguments, value -> configure(setting, (String) value)));
                     });
@@ -58,10 +65,12 @@ final class Effects implements UnaryOperator<Batch> {
         return new Batch(batch.rows(), columns);
     }
 
-    private Boolean cancel(long processId) {
+    private Boolean cancel(long processId, boolean endsSession) {
         // The statement may have run for long before it gave this row.
         watch.await(host.caller().catchUp().get());
-        if (listings == null) {
+        if (endsSession) {
+            return watch.await(host.everywhere().terminate(Math.toIntExact(processId), host.caller()));
+        } else if (listings == null) {
             listings = watch.await(host.everywhere().list(host.caller(), 0));
         }
         return watch.await(host.everywhere().cancel(processId, listings, host.caller()));

@@ -10,7 +10,6 @@ import io.cutline.core.data.Type;
 import io.cutline.cut.Cuts;
 import io.cutline.metadata.ClusterState;
 import io.cutline.metadata.IndexInfo;
-import io.cutline.metadata.SavedView;
 import io.cutline.metadata.User;
 import io.cutline.plan.algebra.Lists;
 import io.cutline.sql.catalog.BaseTables;
@@ -22,7 +21,6 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -36,6 +34,7 @@ import java.util.stream.Collectors;
  *
  * @param listings what the nodes are running, once they have been asked
  * @param histories what they have run, likewise
+ * @param costs what each kind of statement has cost them, likewise
  */
 record NodeTables(
         Cuts cuts,
@@ -43,22 +42,24 @@ record NodeTables(
         InstantSource clock,
         Caller caller,
         List<ClusterActivity.Listing> listings,
-        List<ClusterActivity.History> histories)
+        List<ClusterActivity.History> histories,
+        List<StatementCosts.OfNode> costs)
         implements BaseTables {
     /** The tables that say what exists. The others say how this node is, which it can tell while it is out of touch too. */
-    static final Set<String> SCHEMA = Set.of("indices", "fields", "tables", "columns", "views");
+    static final Set<String> SCHEMA = Set.of("indices", "fields", "tables", "columns", "keys", "views");
 
     /** It names indices, and yet must tell what holds cuts back during an election. So it goes by the lease. */
     static final String CUTS = "cuts";
 
     private static final String ACTIVITY = "activity";
+    private static final String STATEMENTS = "statements";
     private static final String RECENT = "recent_queries";
 
     /** The tables for which other nodes must be asked. */
-    static final Set<String> REMOTE = Set.of(ACTIVITY, RECENT);
+    static final Set<String> REMOTE = Set.of(ACTIVITY, RECENT, STATEMENTS);
 
     /** PostgreSQL keeps lower oids for itself. */
-    private static final long FIRST_OID = 16_384;
+    static final long FIRST_OID = 16_384;
 
     /** With the rows of those {@link #REMOTE} tables that are among these. */
     CompletableFuture<BaseTables> asking(ClusterActivity everywhere, Collection<String> tables) {
@@ -66,17 +67,22 @@ record NodeTables(
                 tables.contains(ACTIVITY) ? everywhere.list(caller) : CompletableFuture.completedFuture(List.of());
         CompletableFuture<List<ClusterActivity.History>> ended =
                 tables.contains(RECENT) ? everywhere.history(caller) : CompletableFuture.completedFuture(List.of());
-        return running.thenCombine(ended, (now, lately) -> new NodeTables(cuts, activity, clock, caller, now, lately));
+        CompletableFuture<List<StatementCosts.OfNode>> spent =
+                tables.contains(STATEMENTS) ? everywhere.costs(caller) : CompletableFuture.completedFuture(List.of());
+        return CompletableFuture.allOf(running, ended, spent)
+                .thenApply(
+                        _ -> new NodeTables(cuts, activity, clock, caller, running.join(), ended.join(), spent.join()));
     }
 
     @Override
     public Optional<Table> find(String name, ClusterState readable) {
         return Optional.ofNullable(
                 switch (name) {
-                    case "indices" -> indices(readable);
-                    case "fields" -> columns(Maps.filterValues(byOid(readable), Listed::isIndex), "index", "field");
-                    case "tables" -> tables(readable);
-                    case "columns" -> columns(byOid(readable), "table", "column");
+                    case "indices" -> new SchemaTables(readable).indices();
+                    case "fields" -> new SchemaTables(readable).fields();
+                    case "tables" -> new SchemaTables(readable).tables();
+                    case "columns" -> new SchemaTables(readable).columns();
+                    case "keys" -> new SchemaTables(readable).keys();
                     case "views" -> ViewTables.views(readable);
                     case CUTS -> standings(readable);
                     case "queries" -> queries();
@@ -94,89 +100,11 @@ record NodeTables(
                                         .toList());
                     case ACTIVITY -> everywhere();
                     case RECENT -> recent();
+                    case STATEMENTS -> StatementCosts.table(costs);
                     case "roles" -> roles(readable);
                     case "members" -> members(readable);
                     default -> null;
                 });
-    }
-
-    private static Table indices(ClusterState state) {
-        List<List<Object>> rows = new ArrayList<>();
-        Maps.filterValues(byOid(state), Listed::isIndex)
-                .forEach((oid, table) -> rows.add(row(oid, table.name(), table.shards(), table.width())));
-        return new Table(List.of(integer("oid"), text("index_name"), integer("shards"), integer("fields")), rows);
-    }
-
-    private static Table tables(ClusterState state) {
-        List<List<Object>> rows = new ArrayList<>();
-        byOid(state)
-                .forEach((oid, table) -> rows.add(
-                        row(oid, table.name(), table.width(), table.sql().orElse(null))));
-        return new Table(List.of(integer("oid"), text("table_name"), integer("columns"), text("definition")), rows);
-    }
-
-    private static Table columns(Map<Long, Listed> tables, String owner, String part) {
-        List<List<Object>> rows = new ArrayList<>();
-        tables.forEach((oid, table) -> {
-            long number = 0;
-            for (SavedView.Attribute column : table.columns()) {
-                rows.add(row(
-                        oid,
-                        table.name(),
-                        ++number,
-                        column.name(),
-                        column.type().sqlName()));
-            }
-        });
-        return new Table(
-                List.of(
-                        integer(owner + "_oid"),
-                        text(owner + "_name"),
-                        integer("number"),
-                        text(part + "_name"),
-                        text("data_type")),
-                rows);
-    }
-
-    /** @param sql present for a view */
-    private record Listed(String name, long shards, List<SavedView.Attribute> columns, Optional<String> sql) {
-        boolean isIndex() {
-            return sql.isEmpty();
-        }
-
-        long width() {
-            return columns.size();
-        }
-    }
-
-    /** An oid comes from an index's uuid or a view's name, so nodes agree on it. It moves only when a table that it collides with comes or goes. */
-    private static Map<Long, Listed> byOid(ClusterState state) {
-        Map<Long, Listed> tables = new LinkedHashMap<>();
-        for (IndexInfo index : new TreeMap<>(state.indices()).values()) {
-            for (var table : index.mapping().tables()) {
-                List<SavedView.Attribute> columns = Lists.map(
-                        table.fields(), field -> new SavedView.Attribute(field.nameInTable(), field.sqlType()));
-                place(
-                        new Listed(table.nameIn(index.name()), index.settings().shards(), columns, Optional.empty()),
-                        FIRST_OID
-                                + Math.floorMod(
-                                        index.uuid().hashCode()
-                                                + table.nameIn("").hashCode(),
-                                        1 << 30),
-                        tables);
-            }
-        }
-        state.views()
-                .forEach((name, view) ->
-                        place(new Listed(name, 0, view.columns(), Optional.of(view.sql())), oidOf(name), tables));
-        return tables;
-    }
-
-    private static void place(Listed table, long wanted, Map<Long, Listed> tables) {
-        long oid = wanted;
-        while (tables.putIfAbsent(oid, table) != null) {
-            oid++;
-        }
     }
 
     private Table standings(ClusterState state) {
@@ -307,28 +235,28 @@ record NodeTables(
         return caller.isClusterAdmin() ? state.users() : Maps.filterKeys(state.users(), caller.name()::equals);
     }
 
-    private static long oidOf(String name) {
+    static long oidOf(String name) {
         return FIRST_OID
                 + Math.floorMod(
                         Hashing.murmur3_32_fixed().hashUnencodedChars(name).asInt(), 1 << 30);
     }
 
     /** One user's statement or error may have a zero byte, which must not keep another from listing them. */
-    private static List<Object> row(Object... values) {
+    static List<Object> row(Object... values) {
         return Arrays.stream(values)
                 .map(value -> value instanceof String text ? text.replace('\0', '\uFFFD') : value)
                 .toList();
     }
 
-    private static Column text(String name) {
+    static Column text(String name) {
         return new Column(name, Type.TEXT);
     }
 
-    private static Column integer(String name) {
+    static Column integer(String name) {
         return new Column(name, Type.INTEGER);
     }
 
-    private static Column bigint(String name) {
+    static Column bigint(String name) {
         return new Column(name, Type.BIGINT);
     }
 }

@@ -41,6 +41,7 @@ final class PreparedQuery implements Prepared {
     private boolean mayChange;
     private StatementZones zones;
     private Planned planned;
+    private Optional<String> cutKey = Optional.empty();
     private long currentIn = NO_TRANSACTION;
     private long preparedAtNanos;
     private Duration preparedFor = Duration.ZERO;
@@ -59,6 +60,16 @@ final class PreparedQuery implements Prepared {
         this.described = described;
         this.zones = new StatementZones(zone);
         this.planned = compiler.compile(tokens, declared, zones, watch);
+    }
+
+    Optional<String> cutKey() {
+        return cutKey;
+    }
+
+    /** With the key that a comment in its text names. */
+    PreparedQuery keyed(Optional<String> key) {
+        cutKey = key;
+        return this;
     }
 
     List<Token> tokens() {

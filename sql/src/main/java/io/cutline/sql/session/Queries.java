@@ -22,6 +22,7 @@ import io.cutline.metadata.IndexInfo;
 import io.cutline.plan.algebra.SubqueryRisk;
 import io.cutline.sql.CutReport;
 import io.cutline.sql.Result;
+import io.cutline.sql.bind.Bound;
 import io.cutline.sql.parse.Statement;
 import io.cutline.sql.session.Compiler.Planned;
 import java.time.Duration;
@@ -36,6 +37,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
@@ -92,6 +94,8 @@ final class Queries implements QueryResult.Owner {
 
     /** Has the transaction, which must be one that holds its cut, take one that will do for all of these. */
     void holdCutFor(List<PreparedQuery> all) {
+        transaction.useCommentedKey(
+                all.stream().flatMap(query -> query.cutKey().stream()).findFirst());
         try (CancellationToken watch = watch()) {
             while (!holdsCutFor(all, watch)) {
                 transaction.dropCut();
@@ -129,6 +133,7 @@ final class Queries implements QueryResult.Owner {
     /** The result takes over the watch. If this fails, closing that is up to the caller. */
     Result start(PreparedQuery query, List<Object> values, CancellationToken watch) {
         Rights needed = query.planned().compiled().readsCatalog() ? rightsToTheCatalog() : Rights.NONE;
+        transaction.useCommentedKey(query.cutKey());
         query.refresh(transaction.number(), settings.zone(), watch);
         Runnable release = charge(query.extraBytes());
         watch.onClose(_ -> release.run());
@@ -347,7 +352,7 @@ final class Queries implements QueryResult.Owner {
         }
         params.add(
                 new Expr.Literal(Type.TIMESTAMPTZ, ChronoUnit.MICROS.between(Instant.EPOCH, transaction.startTime())));
-        planned.compiled().settings().forEach(name -> params.add(new Expr.Literal(Type.TEXT, settings.get(name))));
+        planned.compiled().settings().forEach(name -> params.add(new Expr.Literal(Type.TEXT, valueOf(name))));
         Map<String, IndexInfo> indices = new HashMap<>();
         snapshot.report().ifPresent(cut -> cut.indices().forEach(index -> indices.put(index.name(), index)));
         var dynamicFilterMode = Engine.DynamicFilterMode.valueOf(
@@ -364,6 +369,21 @@ final class Queries implements QueryResult.Owner {
                 Engine.Query.patienceMillisFor(watch.timeLeft()),
                 settings.get(Setting.IGNORE_MALFORMED).equals("on"),
                 watch.team());
+    }
+
+    /** Of a name among a plan's settings. */
+    private String valueOf(String name) {
+        if (name.equals(Bound.SEED)) {
+            return Long.toString(ThreadLocalRandom.current().nextLong());
+        }
+        try {
+            return settings.get(name.startsWith(Bound.OR_NULL) ? name.substring(Bound.OR_NULL.length()) : name);
+        } catch (CutlineException e) {
+            if (name.startsWith(Bound.OR_NULL) && e.code() == ErrorCode.UNDEFINED_SETTING) {
+                return null;
+            }
+            throw e;
+        }
     }
 
     @Override

@@ -37,7 +37,8 @@ final class SessionState {
                     Statement.Savepoint _,
                     Statement.Release _,
                     Statement.RollbackTo _ -> new EndsWithRequest.Transaction();
-            case Statement.Deallocate _, Statement.Unlisten _ -> new EndsWithRequest.Connection();
+            case Statement.ImportCut _ -> new EndsWithRequest.Transaction();
+            case Statement.Prepare _, Statement.Deallocate _, Statement.Unlisten _ -> new EndsWithRequest.Connection();
             case Statement.Access _,
                     Statement.CreateView _,
                     Statement.DropView _,

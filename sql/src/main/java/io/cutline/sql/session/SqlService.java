@@ -32,6 +32,7 @@ public final class SqlService implements Sessions {
             RecentQueries recent,
             Activity activity,
             ClusterActivity everywhere,
+            CutKeys cutKeys,
             KeptByUsers kept,
             Caller caller) {
         Host seenBy(Caller other) {
@@ -47,11 +48,12 @@ public final class SqlService implements Sessions {
                     compiler.over(
                             readable,
                             own,
-                            new NodeTables(cuts, activity, clock, other, List.of(), List.of()),
+                            new NodeTables(cuts, activity, clock, other, List.of(), List.of(), List.of()),
                             everywhere),
                     recent,
                     activity,
                     everywhere,
+                    cutKeys,
                     kept,
                     other);
         }
@@ -78,6 +80,7 @@ public final class SqlService implements Sessions {
                 new RecentQueries(clock, NodeSetting.KEEP_RECENT_QUERIES.time()),
                 activity,
                 new ClusterActivity(transport, catalog, activity),
+                new CutKeys(transport, catalog, scheduler::nanoTime),
                 new KeptByUsers(engine.pool().child(MemoryUse.QUERIES)),
                 Caller.UNRESTRICTED);
     }
@@ -122,6 +125,7 @@ public final class SqlService implements Sessions {
                 new RecentQueries(host.clock(), Duration.ZERO),
                 new Activity(host.scheduler()::nanoTime, host.clock()),
                 host.everywhere(),
+                host.cutKeys(),
                 host.kept(),
                 host.caller());
         return new QueryReplay(unnoted, host.recent().samples(), limit, isReady).run();

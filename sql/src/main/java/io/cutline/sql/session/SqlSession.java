@@ -22,6 +22,7 @@ import io.cutline.sql.Result;
 import io.cutline.sql.Session;
 import io.cutline.sql.ViewStore;
 import io.cutline.sql.parse.Declared;
+import io.cutline.sql.parse.Lexer;
 import io.cutline.sql.parse.Parser;
 import io.cutline.sql.parse.Statement;
 import io.cutline.sql.parse.Token;
@@ -57,6 +58,10 @@ final class SqlSession implements Session {
 
     private volatile Optional<SideBySide> together = Optional.empty();
     private Optional<OneRequest> request = Optional.empty();
+    private Runnable disconnect = () -> {};
+
+    /** That of the text that was last read. */
+    private Optional<String> cutKey = Optional.empty();
 
     SqlSession(SqlService.Host host, Settings settings, Accounts accounts, ViewStore viewStore) {
         this.viewStore = viewStore;
@@ -83,6 +88,7 @@ final class SqlSession implements Session {
             }
             return all;
         });
+        cutKey = Lexer.cutKeyIn(text);
         Iterator<List<Token>> each = statements.iterator();
         return new Iterator<>() {
             @Override
@@ -131,6 +137,7 @@ final class SqlSession implements Session {
     private Prepared prepare(String text, List<Type> declared, List<Declared> named, boolean described) {
         return guarded(() -> {
             List<List<Token>> statements = Lists.map(memory.read(text), tokens -> declaring(tokens, named));
+            cutKey = Lexer.cutKeyIn(text);
             List<Type> types = Lists.map(declared, type -> type == null ? Type.UNKNOWN : type);
             if (statements.size() > 1) {
                 throw ErrorCode.SYNTAX_ERROR.error("cannot insert multiple commands into a prepared statement");
@@ -176,7 +183,7 @@ final class SqlSession implements Session {
     /** A run checks the plan, but an error or a description cannot be taken back. So those wait for a lease that has lapsed. */
     private PreparedQuery plan(List<Token> tokens, List<Type> declared, boolean described, CancellationToken watch) {
         Supplier<PreparedQuery> planning =
-                () -> new PreparedQuery(compiler, tokens, declared, timeZone(), described, watch);
+                () -> new PreparedQuery(compiler, tokens, declared, timeZone(), described, watch).keyed(cutKey);
         // Asked before planning, so that the plan knows of every field that was acknowledged before the statement came.
         if (!host.catalog().holdsLease()) {
             try {
@@ -211,7 +218,9 @@ final class SqlSession implements Session {
 
     private Prepared prepareOther(List<Token> tokens, String text, List<Type> declared) {
         Statement statement = parse(List.of(tokens), text);
-        if (statement instanceof Statement.Copy copy) {
+        if (statement instanceof Statement.Execute call) {
+            return new PreparedCall(call, recall(call.name()).columns());
+        } else if (statement instanceof Statement.Copy copy) {
             return new PreparedDelivery(
                     prepareQuery(copy.query(), declared), rows -> new CopyResult(rows, copy.format()), false);
         } else if (statement
@@ -230,7 +239,9 @@ final class SqlSession implements Session {
 
     @Override
     public Result execute(Prepared statement, List<Object> values) {
-        if (statement instanceof PreparedDelivery other) {
+        if (statement instanceof PreparedCall call) {
+            return guarded(() -> call(call));
+        } else if (statement instanceof PreparedDelivery other) {
             return guarded(() -> {
                 if (other.needsTransaction() && !amongSeveral) {
                     transaction.requireBlock("DECLARE CURSOR");
@@ -244,6 +255,17 @@ final class SqlSession implements Session {
                         query.takeTimeSpent(host.scheduler().nanoTime()),
                         watch -> queries.start(query, values, watch))
                 : command((PreparedCommand) statement));
+    }
+
+    private Result call(PreparedCall call) {
+        if (!(recall(call.call().name()) instanceof PreparedQuery query)) {
+            throw ErrorCode.UNSUPPORTED.error("EXECUTE runs only what PREPARE made");
+        }
+        List<Object> values;
+        try (Result arguments = execute(prepareQuery(call.argumentsAs(query.parameterTypes()), List.of()), List.of())) {
+            values = Lists.map(arguments.next().orElseThrow().columns(), column -> column.get(0));
+        }
+        return execute(query, values);
     }
 
     @Override
@@ -382,6 +404,16 @@ final class SqlSession implements Session {
             case Statement.Fetch(String cursor, long rows, boolean move) -> new CursorCommand.Fetch(cursor, rows, move);
             case Statement.Close(String cursor) ->
                 new CursorCommand.Close(cursor, cursor == null ? "CLOSE CURSOR ALL" : "CLOSE CURSOR");
+            case Statement.Prepare prepare -> {
+                remember(prepare.name(), prepareQuery(prepare.query(), prepare.types()));
+                yield TextResult.done("PREPARE");
+            }
+            case Statement.ImportCut(String id) -> {
+                try (CancellationToken watch = queries.watch()) {
+                    transaction.importCut(id, watch);
+                }
+                yield TextResult.done("SET");
+            }
             case Statement.Unlisten _ -> TextResult.done("UNLISTEN");
             case Statement.Deallocate deallocate -> deallocate(deallocate.name());
             case Statement.Discard discard -> discard(discard.what());
@@ -531,6 +563,11 @@ final class SqlSession implements Session {
     }
 
     @Override
+    public void onTerminate(Runnable end) {
+        disconnect = host.activity().connect(host.caller(), processId(), end);
+    }
+
+    @Override
     public long leastCut() {
         return transaction.leastCut();
     }
@@ -566,6 +603,7 @@ final class SqlSession implements Session {
 
     @Override
     public void close() {
+        disconnect.run();
         together.ifPresent(SideBySide::close);
         queries.closeAll();
         request.ifPresent(OneRequest::close);

@@ -107,4 +107,19 @@ final class Syntax {
         }
         return Math.round(millis);
     }
+
+    static String cutWindow(String value) {
+        String canonical = duration(value);
+        if (millis(canonical) < 1 || millis(canonical) > CutKeys.LONGEST_WINDOW.toMillis()) {
+            throw ErrorCode.BAD_REQUEST.error("expected a time from 1ms to ", CutKeys.LONGEST_WINDOW.toSeconds(), "s");
+        }
+        return canonical;
+    }
+
+    static String fraction(String value) {
+        if (!value.matches("0?\\.\\d{1,17}|[01](\\.0{0,17})?")) {
+            throw ErrorCode.BAD_REQUEST.error("expected a number from 0 to 1");
+        }
+        return value;
+    }
 }

@@ -1,6 +1,7 @@
 package io.cutline.sql.session;
 
 import io.cutline.core.ErrorCode;
+import io.cutline.core.access.Limit;
 import io.cutline.cut.CutLease;
 import io.cutline.cut.Cuts;
 import io.cutline.metadata.IndexInfo;
@@ -10,6 +11,8 @@ import io.cutline.sql.ViewStore;
 import io.cutline.sql.parse.Statement;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.LongConsumer;
 
 /** A session's transaction, and the cuts that it reads at. Outside one, each statement is a transaction of its own. */
@@ -35,6 +38,9 @@ final class Transaction {
 
     /** Null outside a transaction. */
     private Savepoints savepoints;
+
+    /** That of the statement in hand, from a comment. */
+    private Optional<String> commentedKey = Optional.empty();
 
     private long newestCut;
     private long number;
@@ -240,9 +246,12 @@ final class Transaction {
                 leastVersion);
 
         boolean holds = isYetToHoldCut();
-        if (held == null && !asked.isEmpty()) {
-            HeldCut recalled =
-                    new HeldCut(new AskedCut(asked).lease(indices, host, watch), 0, "cut ", host.scheduler());
+        OptionalLong key = held == null && asked.isEmpty() ? cutKey() : OptionalLong.empty();
+        if (held == null && (!asked.isEmpty() || key.isPresent())) {
+            CutLease lease = key.isPresent()
+                    ? leaseByKey(key.getAsLong(), wanted, watch)
+                    : new AskedCut(asked).lease(indices, host, watch);
+            HeldCut recalled = new HeldCut(lease, 0, key.isPresent() ? "the key's cut " : "cut ", host.scheduler());
             if (AskedCut.isOfThisHistory(recalled.cut(), host.catalog().state())) {
                 advanceTo(recalled.id());
             }
@@ -264,6 +273,59 @@ final class Transaction {
             held = new HeldCut(lease, wanted.leastId(), "the transaction's cut ", host.scheduler());
         }
         return held.read(wanted);
+    }
+
+    void useCommentedKey(Optional<String> key) {
+        commentedKey = key;
+    }
+
+    /** A role's key yields to a statement that asks for a newer cut, since its client may not know of that key. */
+    private OptionalLong cutKey() {
+        String named = commentedKey.orElseGet(() -> settings.get(Setting.CUT_KEY));
+        if (!named.isEmpty()) {
+            return OptionalLong.of(Limit.Resource.CUT_KEY.parse(named));
+        }
+        Optional<Limit> ofRole = host.caller().limit(Limit.Resource.CUT_KEY);
+        return ofRole.isEmpty()
+                        || settings.get(Setting.FRESHNESS).equals("latest")
+                        || !settings.get(Setting.MIN_CUT).equals("0")
+                ? OptionalLong.empty()
+                : OptionalLong.of(ofRole.get().value());
+    }
+
+    private CutLease leaseByKey(long key, Cuts.Wanted wanted, CancellationToken watch) {
+        try (CutLease proposed = watch.await(host.cuts().acquire(wanted))) {
+            long id = watch.await(host.cutKeys()
+                    .agree(
+                            host.caller().name(),
+                            key,
+                            settings.duration(Setting.CUT_WINDOW),
+                            proposed.cut().id()));
+            return watch.await(host.cuts().recall(id));
+        }
+    }
+
+    /** The id of the cut that it holds, or would read now. */
+    long exportCut(CancellationToken watch) {
+        hasQueried = true;
+        try (Snapshot snapshot = take(List.of(), 0, watch)) {
+            return snapshot.cut().id();
+        }
+    }
+
+    void importCut(String id, CancellationToken watch) {
+        requireBlock("SET TRANSACTION SNAPSHOT");
+        if (hasQueried || !savepoints.isEmpty()) {
+            throw ErrorCode.ACTIVE_TRANSACTION.error(
+                    "SET TRANSACTION SNAPSHOT must be called before any query or savepoint");
+        } else if (!isRepeatable()) {
+            throw ErrorCode.UNSUPPORTED.error(
+                    "a snapshot-importing transaction must have isolation level SERIALIZABLE or REPEATABLE READ");
+        } else if (id.isEmpty()) {
+            throw ErrorCode.BAD_REQUEST.error("invalid snapshot identifier");
+        }
+        assign(new Statement.Assign(Setting.CUT.key, id, true));
+        exportCut(watch);
     }
 
     /**
@@ -299,7 +361,7 @@ final class Transaction {
 
     /** Makes the next cut newer than any so far. False if the transaction holds its own, or the session has named one. */
     boolean passOverCut() {
-        boolean free = held == null && settings.get(Setting.CUT).isEmpty();
+        boolean free = held == null && settings.get(Setting.CUT).isEmpty() && cutKey().isEmpty();
         if (free) {
             newestCut++;
         }

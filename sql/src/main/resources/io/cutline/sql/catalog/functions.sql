@@ -8,6 +8,9 @@ FUNCTION pg_is_in_recovery() AS SELECT false;
 FUNCTION pg_my_temp_schema() AS SELECT 0::oid;
 FUNCTION pg_is_other_temp_schema(schema1) AS SELECT false;
 FUNCTION pg_advisory_unlock_all() AS SELECT ''::text;
+-- As on a Unix socket.
+FUNCTION inet_server_addr() AS SELECT NULL::text;
+FUNCTION inet_server_port() AS SELECT NULL::int;
 FUNCTION pg_client_encoding() AS SELECT 'UTF8'::text;
 FUNCTION pg_encoding_to_char(encoding1) AS
 SELECT CASE WHEN encoding1 = 6 THEN 'UTF8' WHEN encoding1 <> 6 THEN cutline_private.unsupported('another encoding than UTF8') END;
@@ -134,6 +137,8 @@ SELECT CASE WHEN text1 = '-' THEN 0 WHEN text1::numeric > 2147483647 THEN cutlin
 
 FUNCTION format_type(type1, modifier2) AS
 SELECT CASE WHEN type1 IS NULL THEN NULL
+            WHEN modifier2 >= 4 AND type1 = 1700
+            THEN 'numeric(' || (modifier2 - 4 >> 16) || ',' || (modifier2 - 4 & 65535) || ')'
             WHEN modifier2 >= 0 THEN cutline_private.unsupported('format_type with a modifier')
             WHEN modifier2 < 0 AND type1 = 1042 THEN 'bpchar'
             WHEN modifier2 < 0 AND type1 = 1014 THEN 'bpchar[]'
@@ -144,22 +149,26 @@ FUNCTION nameconcatoid(name1, oid2) AS SELECT name1 || '_' || oid2;
 FUNCTION information_schema._pg_char_max_length(type1, modifier2) AS
 SELECT CASE WHEN type1 IN (1042, 1043) THEN nullif(modifier2, -1) - 4 END;
 
--- No column here has a type with a modifier.
+-- Only a numeric has a modifier here.
 
 FUNCTION cutline_private.unmodified(modifier1, answer2) AS
 SELECT CASE WHEN modifier1 = -1 THEN answer2 WHEN modifier1 IS NOT NULL THEN cutline_private.unsupported('a type modifier') END;
 FUNCTION information_schema._pg_numeric_precision(type1, modifier2) AS
-SELECT cutline_private.unmodified(modifier2, (SELECT bits FROM cutline_private.types WHERE oid = type1));
+SELECT CASE WHEN type1 = 1700 AND modifier2 >= 4 THEN modifier2 - 4 >> 16
+            ELSE cutline_private.unmodified(modifier2, (SELECT bits FROM cutline_private.types WHERE oid = type1)) END;
 FUNCTION information_schema._pg_numeric_scale(type1, modifier2) AS
-SELECT cutline_private.unmodified(modifier2, (SELECT scale FROM cutline_private.types WHERE oid = type1));
+SELECT CASE WHEN type1 = 1700 AND modifier2 >= 4 THEN modifier2 - 4 & 65535
+            ELSE cutline_private.unmodified(modifier2, (SELECT scale FROM cutline_private.types WHERE oid = type1)) END;
 FUNCTION information_schema._pg_datetime_precision(type1, modifier2) AS
-SELECT cutline_private.unmodified(modifier2, CASE WHEN type1 = 1082 THEN 0 WHEN type1 IN (1114, 1184, 1186) THEN 6 END);
+SELECT cutline_private.unmodified(modifier2, CASE WHEN type1 = 1082 THEN 0 WHEN type1 IN (1083, 1114, 1184, 1186) THEN 6 END);
 
--- pg_proc lists no built-in function, so a regproc is its function's name, and only the types' own functions are known.
+-- Only the types' own functions are known, and a cast fails for any other.
 
-FUNCTION regprocin(name1) AS
-SELECT CASE WHEN name1 !~ '^(pg_catalog\.)?((bool|int[248]|text|float[48]|name|oid|bpchar|varchar)|(array|date|timestamp(tz)?|interval|numeric|json)_)(in|out|recv|send)$'
-            THEN cutline_private.unsupported('this regproc') ELSE replace(name1, 'pg_catalog.', '') END;
+FUNCTION to_regproc(name1) AS
+SELECT coalesce((SELECT min(oid) FROM cutline_private.functions WHERE proname = replace(object_name(name1), 'pg_catalog.', '')),
+                CASE WHEN name1 IS NOT NULL THEN cutline_private.unsupported('this regproc')::int END)::oid;
+FUNCTION regprocout(oid1) AS
+SELECT coalesce((SELECT min(proname) FROM cutline_private.functions WHERE oid = oid1), unnamed_object(oid1));
 
 -- Whatever the catalog shows may be read, and SQL can do no more. It cannot say what another user may do.
 
@@ -198,6 +207,15 @@ FUNCTION pg_relation_is_publishable(table1) AS SELECT false;
 FUNCTION pg_get_viewdef(object1) AS SELECT (SELECT ' ' || definition || ';' FROM cutline.tables WHERE oid = object1::regclass);
 FUNCTION pg_get_viewdef(object1, pretty2) AS SELECT pg_get_viewdef(object1);
 
+FUNCTION pg_get_constraintdef(object1) AS SELECT (SELECT min(definition) FROM cutline.keys WHERE oid = object1);
+FUNCTION pg_get_constraintdef(object1, pretty2) AS SELECT pg_get_constraintdef(object1);
+FUNCTION pg_get_indexdef(object1) AS SELECT pg_get_indexdef(object1, 0, false);
+FUNCTION pg_get_indexdef(object1, column2, pretty3) AS
+SELECT (SELECT min(CASE WHEN column2 = 0 THEN 'CREATE UNIQUE INDEX ' || quote_ident(key_name) || ' ON public.' || quote_ident(table_name)
+                                              || ' USING btree ' || substr(definition, length('PRIMARY KEY ('))
+                        ELSE quote_ident(names[column2]) END)
+        FROM cutline.keys WHERE kind = 'p' AND index_oid = object1);
+
 -- Sizes and counts are not known to the node that answers, and are NULL.
 
 FUNCTION pg_stat_get_numscans(object1) AS SELECT NULL::bigint;
@@ -224,14 +242,10 @@ FUNCTION shobj_description(object1, catalog2) AS SELECT NULL::text;
 FUNCTION col_description(table1, number2) AS SELECT NULL::text;
 FUNCTION pg_get_expr(tree1, table2) AS SELECT NULL::text;
 FUNCTION pg_get_expr(tree1, table2, pretty3) AS SELECT NULL::text;
-FUNCTION pg_get_constraintdef(object1) AS SELECT NULL::text;
-FUNCTION pg_get_constraintdef(object1, pretty2) AS SELECT NULL::text;
 FUNCTION pg_get_triggerdef(object1) AS SELECT NULL::text;
 FUNCTION pg_get_triggerdef(object1, pretty2) AS SELECT NULL::text;
 FUNCTION pg_get_ruledef(object1) AS SELECT NULL::text;
 FUNCTION pg_get_ruledef(object1, pretty2) AS SELECT NULL::text;
-FUNCTION pg_get_indexdef(object1) AS SELECT NULL::text;
-FUNCTION pg_get_indexdef(object1, column2, pretty3) AS SELECT NULL::text;
 FUNCTION pg_get_partkeydef(table1) AS SELECT NULL::text;
 FUNCTION pg_get_functiondef(object1) AS SELECT NULL::text;
 FUNCTION pg_get_function_result(object1) AS SELECT NULL::text;
@@ -244,3 +258,8 @@ FUNCTION pg_get_serial_sequence(table1, column2) AS SELECT NULL::text;
 -- Its fields x and n are supported. The whole value is not, but fails only if a row gets as far as it.
 
 FUNCTION information_schema._pg_expandarray(array1) AS SELECT cutline_private.unsupported('a composite value');
+
+-- Times.
+
+FUNCTION make_time(hour1, minute2, second3) AS
+SELECT (hour1::int || ':' || minute2::int || ':' || round(second3::float8::numeric, 6))::time;

@@ -1,8 +1,10 @@
 package io.cutline.tools.files;
 
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutline.tools.client.Json;
+import java.io.IOException;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -31,6 +33,19 @@ record BulkAction(String verb, ObjectNode metadata, String body) {
             "retry_on_conflict",
             "require_alias");
 
+    private static final Set<String> OF_A_HIT = Set.of(
+            "_index",
+            "_type",
+            "_id",
+            "_score",
+            "_source",
+            "_routing",
+            "_version",
+            "_seq_no",
+            "_primary_term",
+            "_ignored",
+            "sort");
+
     /** The action that a line of JSON is, still without its body. */
     static Optional<BulkAction> of(String line) {
         if (!BEGINNING.matcher(line).lookingAt()) {
@@ -43,6 +58,27 @@ record BulkAction(String verb, ObjectNode metadata, String body) {
                         && (metadata.isEmpty() || METADATA.stream().anyMatch(metadata::has))
                 ? Optional.of(new BulkAction(verb, metadata, ""))
                 : Optional.empty();
+    }
+
+    /** The action that stores a search's hit, if the line is one, as elasticdump writes it. */
+    static Optional<BulkAction> ofHit(String line) throws IOException {
+        if (!line.contains("\"_source\"")
+                || !(Json.parseExactly(line) instanceof ObjectNode hit)
+                || !hit.path("_source").isObject()
+                || !hit.has("_id")
+                || !hit.propertyStream().allMatch(member -> OF_A_HIT.contains(member.getKey()))) {
+            return Optional.empty();
+        }
+        try (JsonParser parser = Json.MAPPER.createParser(line)) {
+            parser.nextToken();
+            while (!parser.nextFieldName().equals("_source")) {
+                parser.nextToken();
+                parser.skipChildren();
+            }
+            parser.nextToken();
+            return Optional.of(
+                    new BulkAction("index", hit.retain("_index", "_id", "_routing"), JsonRows.copy(parser, Set.of())));
+        }
     }
 
     BulkAction withBody(String line) {

@@ -6,7 +6,7 @@ import java.io.IOException;
 import java.util.Optional;
 import java.util.OptionalLong;
 
-/** JSON objects that are all documents or, if the first is an action, the lines of a bulk. A mixture is refused. */
+/** JSON objects that are all documents or, if the first is an action, the lines of a bulk, or else all hits of a search. A mixture is refused. */
 final class BulkRows implements Rows {
     private static final String REMEDY = "give --no-actions if every line is a document";
 
@@ -18,7 +18,8 @@ final class BulkRows implements Rows {
     private enum Form {
         UNKNOWN,
         DOCUMENTS,
-        BULK
+        BULK,
+        HITS
     }
 
     /** @param objects whose own ids are passed over */
@@ -35,10 +36,20 @@ final class BulkRows implements Rows {
         }
         Row row = next.get();
         Optional<BulkAction> action = actionIn(row);
+        Optional<BulkAction> hit = form != Form.DOCUMENTS && row instanceof Row.Document document
+                ? BulkAction.ofHit(document.source())
+                : Optional.empty();
         if (form == Form.UNKNOWN) {
-            form = action.isPresent() ? Form.BULK : Form.DOCUMENTS;
+            form = action.isPresent() ? Form.BULK : hit.isPresent() ? Form.HITS : Form.DOCUMENTS;
         }
-        if (form == Form.BULK) {
+        if (form == Form.HITS && row instanceof Row.Document) {
+            requireOneIndex(
+                    row.line(),
+                    hit.orElseThrow(
+                            () -> new Ambiguity("it begins with a search's hit, but line %d is none; mend it, or %s"
+                                    .formatted(row.line(), REMEDY))));
+            return Optional.of(toRow(row.line(), hit.get()));
+        } else if (form == Form.BULK) {
             return Optional.of(withBody(
                     row.line(),
                     action.orElseThrow(

@@ -40,7 +40,7 @@ final class FirstLoadTurn implements AutoCloseable {
             } else if (System.nanoTime() - start > PATIENCE.toNanos()) {
                 throw new IllegalStateException(
                         "another load of " + nodes.name()
-                                + " has begun and has saved no row yet, so nothing was loaded. If that one has died, give --append");
+                                + " has begun and has saved no row yet, or a reply to this one was lost, so nothing was loaded. If no other runs, give --append");
             }
             LockSupport.parkNanos(LOOK_EVERY.toNanos());
         }

@@ -5,6 +5,7 @@ import io.cutline.core.data.Interval;
 import io.cutline.core.data.SqlArray;
 import io.cutline.core.expr.LetterMark;
 import io.cutline.core.expr.Op;
+import io.cutline.core.expr.value.JsonText;
 import io.cutline.core.expr.value.Letters;
 import io.cutline.core.expr.value.Numerics;
 import io.cutline.core.expr.value.RegexSearch;
@@ -31,6 +32,10 @@ public final class SetFunctions {
         }
         return switch (function) {
             case UNNEST -> ((SqlArray) args.getFirst()).stream().iterator();
+            case JSON_ELEMENTS ->
+                JsonText.elements((String) args.getFirst(), budget).stream()
+                        .map(element -> args.size() > 1 ? JsonText.text(element) : element)
+                        .iterator();
             case GENERATE_SERIES -> series(args).iterator();
             case REGEXP_MATCHES ->
                 matches(

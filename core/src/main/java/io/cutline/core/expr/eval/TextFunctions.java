@@ -1,14 +1,20 @@
 package io.cutline.core.expr.eval;
 
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import io.cutline.core.data.ObjectVector;
+import io.cutline.core.data.Type;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.LetterMark;
 import io.cutline.core.expr.Op;
 import io.cutline.core.expr.eval.RowFunction.Body;
+import io.cutline.core.expr.value.Accents;
+import io.cutline.core.expr.value.Jsonb;
 import io.cutline.core.expr.value.Letters;
 import io.cutline.core.expr.value.Like;
 import io.cutline.core.expr.value.Strings;
 import io.cutline.core.expr.value.TextFormat;
+import io.cutline.core.expr.value.Trigrams;
 import io.cutline.core.expr.value.Words;
 import java.nio.charset.StandardCharsets;
 import java.util.Optional;
@@ -58,6 +64,11 @@ final class TextFunctions {
             case REVERSE -> a -> new StringBuilder(a.text(0)).reverse().toString();
             case ASCII -> a -> a.text(0).isEmpty() ? 0L : a.text(0).codePointAt(0);
             case CHR -> a -> Strings.character(a.whole(0));
+            case UNACCENT -> a -> Accents.removed(a.text(0));
+            case SIMILARITY ->
+                a -> a.prepared(a.text(1), Trigrams.class, Trigrams::new).similarityTo(new Trigrams(a.text(0)));
+            case LEVENSHTEIN -> a -> Strings.levenshtein(a.text(0), a.text(1));
+            case RANDOM -> TextFunctions::random;
             case MD5 -> a -> Strings.md5(a.text(0));
             default -> null;
         };
@@ -82,10 +93,31 @@ final class TextFunctions {
             case MATCH -> isPreparedOnce(call) ? null : a -> 5L * a.text(1).length();
             // Each character of a template may become an object.
             case TO_CHAR, PARSE_TIME -> a -> 24L * a.text(1).length();
+            case UNACCENT -> a -> 4L * a.text(0).length();
+            case SIMILARITY -> a -> 8L * (a.text(0).length() + a.text(1).length());
+            case JSONB_CONTAINS, JSONB_HAS ->
+                a -> (long) Jsonb.WORKING_CHARS_PER_CHAR
+                        * (a.text(0).length() + a.text(1).length());
+            case CAST ->
+                call.type() == Type.JSONB
+                        ? a -> (long) Jsonb.WORKING_CHARS_PER_CHAR * a.text(0).length()
+                        : ArrayFunctions.growth(call);
             case TRANSLATE -> a -> Strings.growthOfTranslate(a.text(0), a.text(1));
             case LIKE_ESCAPE -> a -> 3L * a.text(0).length();
             default -> ArrayFunctions.growth(call);
         };
+    }
+
+    private static double random(Args a) {
+        Hasher hash = Hashing.murmur3_128().newHasher();
+        for (Object value : a.values()) {
+            switch (value) {
+                case null -> hash.putBoolean(false);
+                case Long number -> hash.putBoolean(true).putLong(number);
+                default -> hash.putUnencodedChars((String) value);
+            }
+        }
+        return (hash.hash().asLong() >>> 11) * 0x1p-53;
     }
 
     private static long digits(Args a) {

@@ -49,6 +49,7 @@ final class TimeFunctions {
                     case INTERVAL -> a -> TimePrinter.print(template(a), a.interval(0));
                     default -> null;
                 };
+            case TIME_OF_DAY -> a -> Times.timeOfDay(a.whole(0));
             case FIT_TIMESTAMP -> a -> Times.round(a.whole(0), (int) a.whole(1));
             case TO_TIMESTAMP -> a -> Times.fromEpochSeconds(a.real(0));
             case MAKE_DATE -> a -> Times.makeDate(a.whole(0), a.whole(1), a.whole(2));

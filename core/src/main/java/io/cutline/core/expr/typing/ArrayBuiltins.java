@@ -45,7 +45,11 @@ final class ArrayBuiltins {
             function(Op.PERCENTILE_CONT, type, type.array(), DOUBLE);
             function(Op.PERCENTILE_CONT, type.array(), type.array(), DOUBLE.array());
         }
-        json();
+        json(JSON);
+        json(Type.JSONB);
+        operator("@>", Op.JSONB_CONTAINS, BOOLEAN, Type.JSONB, Type.JSONB);
+        OPERATORS.add("<@", swapped(plain(Op.JSONB_CONTAINS)), BOOLEAN, Type.JSONB, Type.JSONB);
+        operator("?", Op.JSONB_HAS, BOOLEAN, Type.JSONB, TEXT);
     }
 
     private static void forAnyArray(Type array) {
@@ -126,14 +130,20 @@ final class ArrayBuiltins {
         }
     }
 
-    private static void json() {
-        Form asText = (_, args) -> Exprs.call(Op.JSON_TEXT, TEXT, new Expr.Call(Op.JSON_PART, JSON, args));
+    private static void json(Type json) {
+        Form asText = (_, args) -> Exprs.call(Op.JSON_TEXT, TEXT, new Expr.Call(Op.JSON_PART, json, args));
         for (Type step : List.of(TEXT, INTEGER, TEXT_ARRAY)) {
-            operator(step.isArray() ? "#>" : "->", Op.JSON_PART, JSON, JSON, step);
-            OPERATORS.add(step.isArray() ? "#>>" : "->>", asText, TEXT, JSON, step);
+            operator(step.isArray() ? "#>" : "->", Op.JSON_PART, json, json, step);
+            OPERATORS.add(step.isArray() ? "#>>" : "->>", asText, TEXT, json, step);
         }
-        function(Op.JSON_TYPEOF, TEXT, JSON);
-        function(Op.JSON_ARRAY_LENGTH, INTEGER, JSON);
+        FUNCTIONS.add(json.sqlName() + "_typeof", plain(Op.JSON_TYPEOF), TEXT, json);
+        FUNCTIONS.add(json.sqlName() + "_array_length", plain(Op.JSON_ARRAY_LENGTH), INTEGER, json);
+        FUNCTIONS.add(json.sqlName() + "_array_elements", plain(Op.JSON_ELEMENTS), json, json);
+        FUNCTIONS.add(
+                json.sqlName() + "_array_elements_text",
+                (_, args) -> Exprs.call(Op.JSON_ELEMENTS, TEXT, args.getFirst(), Expr.TRUE),
+                TEXT,
+                json);
     }
 
     /** The elements of the array of texts that this function gives. */

@@ -43,6 +43,7 @@ final class Builtins {
         regularExpressions();
         timeOperators();
         timeFunctions();
+        timesOfDay();
         aggregates();
         ArrayBuiltins.add();
     }
@@ -51,7 +52,7 @@ final class Builtins {
 
     private static void comparisons() {
         for (Type type : Type.values()) {
-            if (type != Type.UNKNOWN && type != Type.JSON) {
+            if (type != Type.UNKNOWN && !type.isJson()) {
                 operator("=", Op.EQ, BOOLEAN, type, type);
                 operator("<> !=", Op.NE, BOOLEAN, type, type);
                 operator("<", Op.LT, BOOLEAN, type, type);
@@ -136,6 +137,9 @@ final class Builtins {
         function(Op.STRPOS, INTEGER, TEXT, TEXT);
         function(Op.SPLIT_PART, TEXT, TEXT, TEXT, INTEGER);
         function(Op.CHR, TEXT, INTEGER);
+        function(Op.UNACCENT, TEXT, TEXT);
+        function(Op.SIMILARITY, Type.REAL, TEXT, TEXT);
+        function(Op.LEVENSHTEIN, INTEGER, TEXT, TEXT);
     }
 
     private static void patternOperators(String symbol, Op op) {
@@ -194,6 +198,51 @@ final class Builtins {
         }
     }
 
+    /** Each is done on intervals. */
+    private static void timesOfDay() {
+        Type time = Type.TIME;
+        OPERATORS.add("+", onIntervals(Op.ADD), time, time, INTERVAL);
+        OPERATORS.add("+", onIntervals(Op.ADD), time, INTERVAL, time);
+        OPERATORS.add("-", onIntervals(Op.SUBTRACT), time, time, INTERVAL);
+        OPERATORS.add("-", onIntervals(Op.SUBTRACT), INTERVAL, time, time);
+        Form onDate = (result, args) -> Exprs.call(
+                Op.ADD,
+                result,
+                Coercion.convert(args.getFirst(), TIMESTAMP),
+                Coercion.convert(args.getLast(), INTERVAL));
+        OPERATORS.add("+", onDate, TIMESTAMP, DATE, time);
+        OPERATORS.add("+", swapped(onDate), TIMESTAMP, time, DATE);
+        FUNCTIONS.add(
+                "to_char",
+                (result, args) ->
+                        Exprs.call(Op.TO_CHAR, result, Coercion.convert(args.getFirst(), INTERVAL), args.getLast()),
+                TEXT,
+                time,
+                TEXT);
+        FUNCTIONS.add("extract", Builtins::fieldOfTime, NUMERIC, TEXT, time);
+        FUNCTIONS.add("date_part", Builtins::fieldOfTime, DOUBLE, TEXT, time);
+    }
+
+    private static Form onIntervals(Op op) {
+        return (result, args) -> Coercion.convert(
+                new Expr.Call(
+                        op,
+                        INTERVAL,
+                        args.stream()
+                                .map(arg -> Coercion.convert(arg, INTERVAL))
+                                .toList()),
+                result);
+    }
+
+    private static Expr fieldOfTime(Type result, List<Expr> args) {
+        if (!(args.getFirst() instanceof Expr.Literal unit
+                && unit.value() instanceof String name
+                && name.matches("(?i)epoch|(hour|minute|(milli|micro)?second)s?"))) {
+            throw ErrorCode.UNSUPPORTED.error("this unit is not supported for type time without time zone");
+        }
+        return Exprs.call(Op.EXTRACT, result, unit, Coercion.convert(args.getLast(), INTERVAL));
+    }
+
     private static void regularExpressions() {
         withOptional(Op.REGEXP_LIKE, BOOLEAN, 2, TEXT, TEXT, TEXT);
         withOptional(Op.REGEXP_COUNT, INTEGER, 2, TEXT, TEXT, INTEGER, TEXT);
@@ -228,7 +277,7 @@ final class Builtins {
             if (type != Type.UNKNOWN) {
                 AGGREGATES.add("count", Kind.COUNT, BIGINT, type);
             }
-            if (type != Type.UNKNOWN && type != BOOLEAN && type != Type.JSON) {
+            if (type != Type.UNKNOWN && type != BOOLEAN && !type.isJson()) {
                 AGGREGATES.add("min", Kind.MIN, type, type);
                 AGGREGATES.add("max", Kind.MAX, type, type);
             }

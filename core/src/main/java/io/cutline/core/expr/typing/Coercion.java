@@ -25,6 +25,8 @@ final class Coercion {
         return switch (name.toLowerCase(Locale.ROOT)) {
             case "real", "float4" -> Type.REAL;
             case "json" -> Type.JSON;
+            case "jsonb" -> Type.JSONB;
+            case "time", "time without time zone" -> Type.TIME;
             case "boolean", "bool" -> Type.BOOLEAN;
             case "smallint", "int2" -> Type.SMALLINT;
             case "integer", "int", "int4" -> Type.INTEGER;
@@ -65,7 +67,8 @@ final class Coercion {
                     ? Folding.ofText(text, type, TextFormat.parse(type, text))
                     : new Expr.Literal(type, null);
         }
-        return Folding.foldRoot(Exprs.call(Op.CAST, type, expr));
+        boolean isOfDay = type == Type.TIME && expr.type().isTimestamp();
+        return Folding.foldRoot(Exprs.call(isOfDay ? Op.TIME_OF_DAY : Op.CAST, type, expr));
     }
 
     /** Applies the numbers in parentheses after a type's name, to an expression of that type. */

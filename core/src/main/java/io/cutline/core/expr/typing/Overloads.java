@@ -47,7 +47,10 @@ final class Overloads<T> {
                 .filter(form ->
                         form.params().size() == args.size() && count(form, args, Casts::isImplicit) == args.size())
                 .toList();
-        if (forms.isEmpty()) {
+        if (forms.isEmpty() && (args.contains(Type.TIME) || args.contains(Type.JSONB))) {
+            // PostgreSQL has many more forms for these.
+            throw ErrorCode.UNSUPPORTED.error(describe(name, args), " is not supported");
+        } else if (forms.isEmpty()) {
             throw ErrorCode.UNDEFINED_FUNCTION.error(describe(name, args), " does not exist");
         }
         forms = best(forms, args, (arg, param) -> arg == param);

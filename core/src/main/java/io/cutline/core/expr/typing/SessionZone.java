@@ -49,6 +49,9 @@ final class SessionZone {
         if (expr.type() == Type.UNKNOWN && ofLiterals.isPresent()) {
             return new SessionZone(ofLiterals.get()).convert(expr, type);
         }
+        if (expr.type() == Type.TIMESTAMPTZ && type == Type.TIME) {
+            return convert(convert(expr, Type.TIMESTAMP), type);
+        }
         boolean depends = dependsOnZone(expr, type);
         used |= depends;
         if (!depends || zone.isUtc()) {

@@ -41,7 +41,8 @@ public final class Typing {
     private static final Set<String> JSON_OPERATORS = Set.of("->", "->>", "#>", "#>>");
 
     /** These are functions of the array that {@code array_agg} gathers. */
-    private static final Set<String> GATHERING = Set.of("string_agg", "percentile_cont", "percentile_disc", "mode");
+    private static final Set<String> GATHERING =
+            Set.of("string_agg", "percentile_cont", "percentile_disc", "mode", "json_agg", "jsonb_agg");
 
     private final List<Type> params;
     private final SessionZone zone;
@@ -150,6 +151,13 @@ public final class Typing {
         return zone.convert(expr, type);
     }
 
+    /** For whatever sorts, groups or compares values. */
+    public static void requireComparable(Type type) {
+        if (type == Type.JSONB) {
+            throw ErrorCode.UNSUPPORTED.error("comparing, sorting or grouping jsonb is not supported: use ->> or @>");
+        }
+    }
+
     /** Takes what still has no type for text. */
     public Expr resolved(Expr expr) {
         return expr.type() == Type.UNKNOWN ? coerce(expr, Type.TEXT) : expr;
@@ -194,6 +202,11 @@ public final class Typing {
             // So that they take _source as it is.
             return operator(symbol, coerce(left, Type.JSON), right);
         } else if (symbol.equals("||")
+                && (left.type() == Type.JSONB || right.type() == Type.JSONB)
+                && left.type() != Type.TEXT
+                && right.type() != Type.TEXT) {
+            throw ErrorCode.UNSUPPORTED.error("the operator || is not supported for jsonb");
+        } else if (symbol.equals("||")
                 && (isText(left) || isText(right))
                 && !left.type().isArray()
                 && !right.type().isArray()) {
@@ -235,6 +248,9 @@ public final class Typing {
                 requireArgs(name, !args.isEmpty());
                 Op op = Op.valueOf(name.toUpperCase(Locale.ROOT));
                 Type type = commonType(args, op.name());
+                if (op != Op.COALESCE) {
+                    requireComparable(type);
+                }
                 yield new Expr.Call(op, type, coerceAll(args, type));
             }
             case "nullif" -> {
@@ -259,6 +275,7 @@ public final class Typing {
                 boolean open = name.equals("date") && arg instanceof Expr.Param && arg.type() == Type.UNKNOWN;
                 yield coerce(open ? coerce(arg, Type.TIMESTAMPTZ) : arg, type(name));
             }
+            case "localtime" -> coerce(function("now", args), Type.TIME);
             case "age" -> {
                 List<Expr> both =
                         args.size() == 1 ? List.of(function("current_date", List.of()), args.getFirst()) : args;
@@ -318,6 +335,7 @@ public final class Typing {
 
     /** Only the items become the list's type. The value is then compared with them as by {@code =}, which rounds nothing to a real. */
     private List<Expr> comparable(List<Expr> valueAndItems, Type ofList) {
+        requireComparable(ofList);
         List<Expr> alike = new ArrayList<>(valueAndItems.subList(0, 1));
         alike.addAll(coerceAll(valueAndItems.subList(1, valueAndItems.size()), ofList));
         Type ofValue = alike.getFirst().type();

@@ -1,5 +1,6 @@
 package io.cutline.core.expr.value;
 
+import io.cutline.core.data.Interval;
 import io.cutline.core.data.SqlArray;
 import io.cutline.core.data.Type;
 import java.math.BigDecimal;
@@ -16,6 +17,10 @@ public final class Casts {
                 || isImplicit(to, from)
                 || from == Type.TEXT
                 || to == Type.TEXT
+                || (from.isJson() && to.isJson())
+                || (from == Type.JSONB && (to == Type.BOOLEAN || (to.isNumber() && to != Type.OID)))
+                || (to == Type.TIME && (from.isTimestamp() || from == Type.INTERVAL))
+                || (from == Type.TIME && to == Type.INTERVAL)
                 || (from == Type.INTEGER && to == Type.BOOLEAN)
                 || (from == Type.BOOLEAN && to == Type.INTEGER);
     }
@@ -50,13 +55,16 @@ public final class Casts {
             case DATE ->
                 Times.day(instant)
                         + Times.day(Times.timeOfDay(instant) + zone.offsetSeconds(instant) * Intervals.SECOND);
+            case TIME -> Times.timeOfDay(zone.toLocal(instant));
             default -> zone.toLocal(instant);
         };
     }
 
     /** Converts a boxed value that is not null, by a cast that {@link #exists}. The zone is UTC. */
     public static Object cast(Object value, Type from, Type to) {
-        if (value instanceof String text) {
+        if (from == Type.JSONB && (to == Type.BOOLEAN || to.isNumber())) {
+            return Jsonb.scalar((String) value, to);
+        } else if (value instanceof String text) {
             return TextFormat.parse(to, text);
         }
         if (from == to) {
@@ -80,7 +88,9 @@ public final class Casts {
                     case BigDecimal number -> Reals.of(number);
                     default -> ((Long) value).floatValue();
                 };
-            case INTERVAL, UNKNOWN, JSON -> throw new IllegalArgumentException("no cast from " + from + " to " + to);
+            case TIME -> Times.timeOfDay(value instanceof Interval interval ? interval.micros() : (Long) value);
+            case INTERVAL -> new Interval(0, 0, (Long) value);
+            case UNKNOWN, JSON, JSONB -> throw new IllegalArgumentException("no cast from " + from + " to " + to);
             default -> {
                 DigitCount digits = new DigitCount();
                 yield ((SqlArray) value)

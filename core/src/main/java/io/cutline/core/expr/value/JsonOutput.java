@@ -20,11 +20,19 @@ public final class JsonOutput {
 
     /** @param value a string, or an array of them */
     public static String write(Object value, Form form, ValueBudget budget) {
+        return write(value, form, "", "", budget);
+    }
+
+    /** @param space follows each comma, and {@code beforeValue} then precedes anything but a null */
+    public static String write(Object value, Form form, String space, String beforeValue, ValueBudget budget) {
         StringBuilder json = new StringBuilder();
         if (value instanceof SqlArray array) {
             json.append('[');
             for (int i = 0; i < array.size(); i++) {
-                append(json.append(i == 0 ? "" : ","), (String) array.get(i), form, budget);
+                if (i > 0) {
+                    json.append(',').append(space).append(array.get(i) == null ? "" : beforeValue);
+                }
+                append(json, (String) array.get(i), form, budget);
             }
             json.append(']');
         } else {
@@ -38,6 +46,7 @@ public final class JsonOutput {
         if (text == null) {
             json.append("null");
         } else if (form == Form.NUMBER_OR_BOOLEAN && !text.equals("NaN") && !text.endsWith("Infinity")) {
+            budget.cover(ValueBudget.BYTES_PER_BUILT_CHAR * (json.length() + text.length()));
             json.append(text);
         } else {
             quote(

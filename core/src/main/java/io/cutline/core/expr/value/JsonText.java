@@ -9,9 +9,13 @@ import io.cutline.core.ErrorCode;
 import io.cutline.core.cpu.Effort;
 import io.cutline.core.data.SqlArray;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 
 /** PostgreSQL's {@code json}: text that is kept as it was written, and parsed whenever a part is wanted. */
 public final class JsonText {
+    private static final long BYTES_PER_ELEMENT = 56;
+
     private static final JsonFactory PARSERS = JsonFactory.builder()
             .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
             .streamReadConstraints(StreamReadConstraints.builder()
@@ -21,7 +25,7 @@ public final class JsonText {
                     .build())
             .build();
 
-    private interface Reading<T> {
+    interface Reading<T> {
         /** @param parser at the first token */
         T apply(JsonParser parser) throws IOException;
     }
@@ -121,6 +125,22 @@ public final class JsonText {
         });
     }
 
+    /** The elements of an array. */
+    public static List<String> elements(String json, ValueBudget budget) {
+        return read(json, parser -> {
+            if (!parser.isExpectedStartArrayToken()) {
+                throw ErrorCode.BAD_REQUEST.error("cannot extract elements from a non-array");
+            }
+            List<String> elements = new ArrayList<>();
+            while (parser.nextToken() != JsonToken.END_ARRAY) {
+                Effort.step();
+                budget.cover(ValueBudget.BYTES_PER_BUILT_CHAR * json.length() + BYTES_PER_ELEMENT * elements.size());
+                elements.add(value(json, parser));
+            }
+            return elements;
+        });
+    }
+
     /** The text of the value that the parser is at, which it leaves at that value's last token. */
     private static String value(String json, JsonParser parser) throws IOException {
         if (parser.currentToken().isScalarValue() && parser.currentToken() != JsonToken.VALUE_STRING) {
@@ -131,7 +151,7 @@ public final class JsonText {
         return json.substring(start, (int) parser.currentLocation().getCharOffset());
     }
 
-    private static <T> T read(String json, Reading<T> reading) {
+    static <T> T read(String json, Reading<T> reading) {
         // From an array, since the offsets of tokens are not exact where a parser refills its buffer.
         try (JsonParser parser = PARSERS.createParser(json.toCharArray())) {
             parser.nextToken();

@@ -16,6 +16,8 @@ public final class Strings {
     /** The most that functions may lengthen a value, in characters, whatever memory there is. */
     public static final int MAX_GROWTH = 64 << 20;
 
+    private static final int LONGEST_COMPARED = 255;
+
     private Strings() {}
 
     public static void checkGrowth(long addedChars) {
@@ -26,6 +28,29 @@ public final class Strings {
 
     public static long length(String text) {
         return text.codePointCount(0, text.length());
+    }
+
+    /** How many characters must be added, dropped or replaced to make the one of the other. */
+    public static long levenshtein(String one, String other) {
+        if (one.isEmpty() || other.isEmpty()) {
+            return length(one) + length(other);
+        } else if (Math.max(length(one), length(other)) > LONGEST_COMPARED) {
+            throw ErrorCode.BAD_REQUEST.error(
+                    "levenshtein argument exceeds maximum length of ", LONGEST_COMPARED, " characters");
+        }
+        int[] target = other.codePoints().toArray();
+        int[] costs = new int[target.length + 1];
+        Arrays.setAll(costs, i -> i);
+        for (int character : one.codePoints().toArray()) {
+            Effort.spend(target.length);
+            int diagonal = costs[0]++;
+            for (int i = 1; i < costs.length; i++) {
+                int replacing = diagonal + (character == target[i - 1] ? 0 : 1);
+                diagonal = costs[i];
+                costs[i] = Math.min(replacing, 1 + Math.min(costs[i], costs[i - 1]));
+            }
+        }
+        return costs[target.length];
     }
 
     public static String substring(String text, long start, long count) {

@@ -37,7 +37,8 @@ public final class TextFormat {
         Values.spendOn(value);
         return switch (type) {
             case BOOLEAN -> (Boolean) value ? "t" : "f";
-            case SMALLINT, INTEGER, OID, BIGINT, TEXT, UNKNOWN, JSON -> value.toString();
+            case SMALLINT, INTEGER, OID, BIGINT, TEXT, UNKNOWN, JSON, JSONB -> value.toString();
+            case TIME -> ClockText.format((Long) value);
             case NUMERIC -> ((BigDecimal) value).toPlainString();
             case DOUBLE -> formatFloating((Double) value, TextFormat::shortestDouble, 15);
             case REAL -> formatFloating((Float) value, real -> shortestReal((float) real), 6);
@@ -71,6 +72,8 @@ public final class TextFormat {
                         wide == 0);
             }
             case JSON -> JsonText.checked(text);
+            case JSONB -> Jsonb.normalized(text);
+            case TIME -> ClockText.parse(bare);
             default -> ArrayText.parse(type.scalar(), bare, zone);
         };
     }

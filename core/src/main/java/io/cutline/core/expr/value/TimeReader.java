@@ -22,6 +22,8 @@ public final class TimeReader {
         MONTH,
         DAY,
         DAY_OF_YEAR,
+        ISO_WEEK,
+        ISO_DAY,
         HOUR,
         PM,
         MINUTE,
@@ -35,6 +37,9 @@ public final class TimeReader {
     private final String text;
     private final Map<Field, Long> found = new EnumMap<>(Field.class);
     private boolean twelveHours;
+    private boolean isIso;
+    private boolean isGregorian;
+    private boolean namesDay;
     private int at;
 
     /** How many more characters were passed over since the last field than the template had there. */
@@ -109,8 +114,16 @@ public final class TimeReader {
     /** @param anyWidth whether what follows shows where a number ends */
     private void field(Part part, boolean anyWidth) {
         int start = at;
+        isIso |= part.field().startsWith("I");
+        isGregorian |= part.field().matches("Y+|MM|MON.*|DDD?");
+        namesDay |= part.field().matches("DA?Y");
+        if (isIso && isGregorian) {
+            throw ErrorCode.INVALID_DATETIME.error("invalid combination of date conventions");
+        }
         switch (part.field()) {
-            case "YYYY" -> set(Field.YEAR, number(part, 4, anyWidth));
+            case "IW" -> set(Field.ISO_WEEK, number(part, 2, anyWidth));
+            case "ID" -> set(Field.ISO_DAY, number(part, 1, anyWidth));
+            case "YYYY", "IYYY" -> set(Field.YEAR, number(part, 4, anyWidth));
             case "YYY", "YY", "Y" -> {
                 long year = number(part, part.field().length(), anyWidth);
                 // The year nearest to 2020 that ends so.
@@ -211,6 +224,9 @@ public final class TimeReader {
     private long day() {
         long signed = get(Field.BC) == 1 ? -get(Field.YEAR) : get(Field.YEAR);
         long year = signed == 0 ? -1 : signed;
+        if (get(Field.ISO_WEEK) != 0) {
+            return dayOfIsoWeek(year);
+        }
         long month = get(Field.MONTH);
         long day = get(Field.DAY);
         if (get(Field.DAY_OF_YEAR) != 0 && (month <= 1 || day <= 1)) {
@@ -223,6 +239,18 @@ public final class TimeReader {
             day = day <= 1 ? date.getDayOfMonth() : day;
         }
         return Times.makeDate(year, month == 0 ? 1 : month, day == 0 ? 1 : day);
+    }
+
+    /** The fourth of January always lies in the first week. */
+    private long dayOfIsoWeek(long year) {
+        long day = found.getOrDefault(Field.ISO_DAY, 1L);
+        if (namesDay || day < 1 || day > 7 || year < 1) {
+            throw ErrorCode.UNSUPPORTED.error(
+                    "an ISO week without a year, or with another day than ID from 1 to 7, is not supported");
+        }
+        long fourth = Times.makeDate(year, 1, 4);
+        return Times.checkDate(
+                fourth - LocalDate.ofEpochDay(fourth).getDayOfWeek().getValue() + 7 * (get(Field.ISO_WEEK) - 1) + day);
     }
 
     private long time() {

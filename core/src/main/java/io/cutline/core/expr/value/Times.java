@@ -43,7 +43,7 @@ public final class Times {
         return Math.floorDiv(timestamp, DAY);
     }
 
-    static long timeOfDay(long timestamp) {
+    public static long timeOfDay(long timestamp) {
         return Math.floorMod(timestamp, DAY);
     }
 

@@ -1,0 +1,78 @@
+package io.cutline.server.search;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cutline.core.ErrorCode;
+import io.cutline.server.http.Json;
+import io.cutline.server.http.Request;
+import io.cutline.server.http.TreeSize;
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * The next page of a scrolling search: the same search at the same cut, after the last hit. Its id holds all of that, so no node keeps
+ * anything, any node serves it, and a page can be asked for twice. It runs with the rights of whoever asks.
+ *
+ * @param now that of the first page's date math
+ */
+record Scroll(Map<String, String> params, ObjectNode body, Instant now, long total) {
+    /** Makes the body of the first page give each hit a place of its own in the order. */
+    static void prepare(ObjectNode body) {
+        Options options = new Options(body);
+        if (options.has("search_after")
+                || options.whole("from", 0, 0, Integer.MAX_VALUE) > 0
+                || body.path("size").asText().equals("0")) {
+            throw ErrorCode.BAD_REQUEST.error("a scroll takes no [from], no [search_after] and no [size] of 0");
+        }
+        ArrayNode sort = Json.MAPPER.createArrayNode();
+        Json.oneOrMany(body.path("sort")).forEach(sort::add);
+        if (sort.valueStream().noneMatch(key -> key.has("_doc") || key.asText().equals("_doc"))) {
+            sort.add("_doc");
+        }
+        body.put("track_total_hits", true).set("sort", sort);
+    }
+
+    /** The id of the page after this one. */
+    static String idAfter(Search page, Request request, ObjectNode body, Reading reading) {
+        ObjectNode id = Json.object().put("now", reading.now().toEpochMilli()).put("total", page.total());
+        ObjectNode params = id.putObject("params");
+        request.params().forEach(params::put);
+        reading.cut()
+                .ifPresent(report -> params.putIfAbsent(
+                        "cut", params.textNode(Long.toString(report.cut().id()))));
+        ObjectNode next = body.deepCopy();
+        next.remove("aggs");
+        next.remove("aggregations");
+        page.lastSortOfFullPage()
+                .ifPresentOrElse(sort -> next.putPOJO("search_after", sort), () -> next.put("size", 0));
+        return Base64.getUrlEncoder()
+                .withoutPadding()
+                .encodeToString(id.set("body", next).toString().getBytes(StandardCharsets.UTF_8));
+    }
+
+    static Scroll of(String id, Request request) {
+        try {
+            byte[] bytes = Base64.getUrlDecoder().decode(id);
+            request.memory().grow(Math.max(16L * bytes.length, TreeSize.of(bytes)));
+            JsonNode json = Json.parse(bytes, "a scroll's id");
+            Map<String, String> params = new HashMap<>();
+            json.required("params").forEachEntry((name, value) -> params.put(name, value.asText()));
+            return new Scroll(
+                    params,
+                    Json.asObject(json.required("body"), "a scroll's id"),
+                    Instant.ofEpochMilli(json.required("now").asLong()),
+                    json.required("total").asLong());
+        } catch (IllegalArgumentException _) {
+            throw ErrorCode.BAD_REQUEST.error("[scroll_id] is none that a search has given");
+        }
+    }
+
+    Request as(Request asking) {
+        return new Request(
+                params, asking.content(), asking.memory(), asking.client(), asking.caller(), asking.wantsPage());
+    }
+}

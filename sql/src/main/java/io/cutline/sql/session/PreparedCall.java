@@ -1,0 +1,50 @@
+package io.cutline.sql.session;
+
+import io.cutline.core.ErrorCode;
+import io.cutline.core.data.Column;
+import io.cutline.core.data.Type;
+import io.cutline.sql.Prepared;
+import io.cutline.sql.parse.Lexer;
+import io.cutline.sql.parse.Statement;
+import io.cutline.sql.parse.Token;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * {@code EXECUTE}.
+ *
+ * @param columns as the statement of that name had them when this was prepared
+ */
+record PreparedCall(Statement.Execute call, Optional<List<Column>> columns) implements Prepared {
+    /** A query whose one row has the arguments, as these types. */
+    List<Token> argumentsAs(List<Type> types) {
+        if (types.size() != call.arguments().size()) {
+            throw ErrorCode.SYNTAX_ERROR.error(
+                    "wrong number of parameters for prepared statement \"", call.name(), "\"");
+        }
+        List<Token> query = new ArrayList<>(tokensOf("select"));
+        for (int i = 0; i < types.size(); i++) {
+            query.addAll(tokensOf(i == 0 ? "cast(" : ", cast("));
+            query.addAll(call.arguments().get(i));
+            query.addAll(tokensOf("as " + types.get(i).sqlName() + ")"));
+        }
+        query.add(new Token(Token.Kind.END, "", 0));
+        return query;
+    }
+
+    private static List<Token> tokensOf(String text) {
+        List<Token> tokens = Lexer.statements(text).getFirst();
+        return tokens.subList(0, tokens.size() - 1);
+    }
+
+    @Override
+    public List<Type> parameterTypes() {
+        return List.of();
+    }
+
+    @Override
+    public boolean isEmpty() {
+        return false;
+    }
+}
