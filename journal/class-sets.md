@@ -108,3 +108,4 @@ We found three causes by reading, and did not repeat the run between them.
 ## Tests
 
 `ClassAgreementTest` holds each set, as a layout would expand it, against a plain loop. Its replicas lag, restart, renumber and lose writes, and its worker is ahead, behind, or folding late. `ClassJoinTest` runs the engine's shapes on real join indices and on plain loops.
+Three bugs were put in by hand, and the first test failed for each: no exception for a change that the layout has yet to fold, a base that is off by one write, and no check of the history.
