@@ -104,14 +104,25 @@ class TopGroupsTest {
                 .isPositive();
     }
 
-    /** Some labels belong to one supplier, some to a few, and one to many whose orders are few each but most together. */
     @ParameterizedTest
     @EnumSource
     void theFirstGroupsByALabelAreExact(Amounts amounts) throws IOException {
-        Random random = new Random(SEED);
+        checkFirstGroupsByALabel(amounts, SEED, 0);
+    }
+
+    /** Bounds may prove nothing if a popular key is repeated. So these rows are always the same, and repeat only rare keys. */
+    @ParameterizedTest
+    @EnumSource
+    void boundsRuleOutOtherLabels(Amounts amounts) throws IOException {
+        assertThat(checkFirstGroupsByALabel(amounts, 1, 60)).contains("the bounds ruled out");
+    }
+
+    /** Some labels belong to one supplier, some to a few, and one to many whose orders are few each but most together. */
+    private String checkFirstGroupsByALabel(Amounts amounts, long seed, int firstRepeated) throws IOException {
+        Random random = new Random(seed);
         List<List<Object>> suppliers = IntStream.range(0, SUPPLIERS + 20)
                 .mapToObj(row -> List.<Object>of(
-                        "s" + (row < SUPPLIERS ? row : random.nextInt(30)),
+                        "s" + (row < SUPPLIERS ? row : firstRepeated + random.nextInt(30)),
                         row >= 40 && row < SUPPLIERS ? 1000L : row % 35))
                 .toList();
         List<List<Object>> orders = IntStream.range(0, ORDERS)
@@ -137,14 +148,14 @@ class TopGroupsTest {
                         new Expr.Literal(Type.BIGINT, 1L + i / 2));
                 try (Execution execution = cluster.start(TestCluster.NODES.get(i % 4), plan)) {
                     assertThat(RandomPlansTest.comparable(TestCluster.rows(execution), plan))
-                            .as("-Dseed=%d, plan %d", SEED, i)
+                            .as("-Dseed=%d, plan %d", seed, i)
                             .isEqualTo(RandomPlansTest.comparable(new Reference(data).run(plan), plan));
                     analyses.append(execution.analysis());
                 }
             }
             cluster.awaitIdle();
         }
-        assertThat(analyses).as("-Dseed=%d", SEED).contains("the bounds ruled out");
+        return analyses.toString();
     }
 
     /** Totals pass 2^63 in both directions, and the largest differ by less than a double can tell. */
