@@ -34,7 +34,7 @@ A call around a function of a period, such as `extract(month FROM t) = 3`, is no
 The [threshold method](top-k.md) bounds each key's sum. A name is no key, so a group's bound is the sum of its members' bounds, and [`MemberGroups`](../exec/src/main/java/io/cutline/exec/coordinator/MemberGroups.java) must know which members share a name.
 It sorts 36-bit hashes. Two groups that collide only get a higher bound, so no hash is trusted. A table of buckets without identities would have been quicker, but its fullest bucket of seven raises the bound on the rest sevenfold, where the fifth sum is only twelve times the threshold.
 
-**What is left.** The coordinator still receives every member's labels, 30 MB at the real size. Origins could send the hashes alone. If the bounds prove nothing, workers now group by tag, and are sent no names.
+**What is left.** The coordinator still receives every member's labels, 30 MB at the real size. Origins could send the hashes alone. The bounds can be too loose where several suppliers share a popular key. If they prove nothing, workers now group by tag, and are sent no names.
 
 ## Two things that went wrong
 
