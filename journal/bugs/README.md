@@ -262,6 +262,7 @@ A snapshot, backup, restore or import outlasts passing faults, and nobody reads 
 - [The half-filled index of a failed restore answered queries](half-restored-index-answers.md)
 - [A snapshot was a success, and could not be restored](snapshot-rests-on-a-damaged-piece.md)
 - [`import`, `backup` and `restore` left something out, and succeeded (N4, N6)](n4-copies-that-lack-something-succeed.md)
+- 420: [A first load stopped when it lost one reply](420-first-load-lost-its-reply.md)
 
 ## Memory is charged before it is taken
 

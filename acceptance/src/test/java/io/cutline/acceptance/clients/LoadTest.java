@@ -122,10 +122,8 @@ class LoadTest {
     void theStepsAroundTheRowsAreRepeatedToo() throws IOException {
         Path file = Files.writeString(dir.resolve("patient.csv"), "n\n1\n");
         Set<String> seen = ConcurrentHashMap.newKeySet();
-        // A load that does not hear whether it got the first turn cannot tell it from another's, and so refuses.
-        HttpServer proxy = proxy((request, answer) -> request.contains(" /patient")
-                        && !request.startsWith("DELETE")
-                        && seen.add(request.replaceFirst(" .*", ""))
+        // Each write of a tombstone loses its first reply, as does the first request of each other method.
+        HttpServer proxy = proxy((request, answer) -> request.contains(" /patient") && seen.add(request.startsWith("DELETE") ? request : request.replaceFirst(" .*", ""))
                 ? new RestClient.Response(503, answer.body())
                 : answer);
         try {
@@ -135,7 +133,7 @@ class LoadTest {
         } finally {
             proxy.stop(0);
         }
-        assertThat(seen).containsExactlyInAnyOrder("GET", "PUT", "POST");
+        assertThat(seen.stream().map(request -> request.replaceFirst(" .*", ""))).containsOnly("GET", "PUT", "POST", "DELETE");
     }
 
     @Test

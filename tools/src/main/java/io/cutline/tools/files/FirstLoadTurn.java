@@ -1,5 +1,6 @@
 package io.cutline.tools.files;
 
+import java.security.SecureRandom;
 import io.cutline.tools.client.RestClient;
 import java.net.HttpURLConnection;
 import java.time.Duration;
@@ -8,11 +9,15 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 
 /**
- * Lets one load at a time begin on an empty index, so that any other finds its rows. The turn is the version of a tombstone, which only
- * one writer can raise to a given number and no query sees. It is odd while a load has it.
+ * Lets one load at a time begin on an empty index, so that any other finds its rows. It is Lamport's splitter, on the versions of two
+ * tombstones, which no query sees. A load leaves its mark, finds the turn free, takes it, and has won if its mark is still there.
+ * Each step can be repeated when its reply is lost. Of two loads within the same few milliseconds, both may lose.
  */
 final class FirstLoadTurn implements AutoCloseable {
-    static final String ID = "cutline-first-load";
+    /** Its version is odd while a load has the turn. */
+    private static final String TURN = "cutline-first-load";
+
+    private static final String MARK = "cutline-first-load-mark";
 
     private static final Duration PATIENCE = Duration.ofSeconds(15);
     private static final Duration LOOK_EVERY = Duration.ofMillis(200);
@@ -34,41 +39,48 @@ final class FirstLoadTurn implements AutoCloseable {
         long start = System.nanoTime();
         while (true) {
             // Read first, so that a load which comes and goes after the look at the rows has raised it.
-            long version = nodes.throughAny(FirstLoadTurn::version);
+            long version = versionOf(TURN);
             if (hasRows.getAsBoolean() || (version % 2 == 0 && take(version))) {
                 return;
             } else if (System.nanoTime() - start > PATIENCE.toNanos()) {
                 throw new IllegalStateException(
                         "another load of " + nodes.name()
-                                + " has begun and has saved no row yet, or a reply to this one was lost, so nothing was loaded. If no other runs, give --append");
+                                + " has begun and has saved no row yet, so nothing was loaded. If no other runs, give --append");
             }
             LockSupport.parkNanos(LOOK_EVERY.toNanos());
         }
     }
 
     private boolean take(long free) {
-        if (nodes.throughAny(index -> raise(index, free + 1))) {
+        // A mark would spoil the attempt of a load that is just taking the turn.
+        if (versionOf(TURN) != free) {
+            return false;
+        }
+        long mark = versionOf(MARK) + new SecureRandom().nextLong(1, 1L << Integer.SIZE);
+        if (raise(MARK, mark) && versionOf(TURN) == free && raise(TURN, free + 1) && versionOf(MARK) == mark) {
             held = OptionalLong.of(free + 1);
         }
         return held.isPresent();
     }
 
-    private static long version(RemoteIndex index) {
-        RestClient.Response response = index.rest().get(index.path() + "/_doc/" + ID);
-        return (isMissing(response) ? response.json() : response.require())
-                .path("_version")
-                .asLong();
+    private long versionOf(String id) {
+        return nodes.throughAny(index -> {
+            RestClient.Response response = index.rest().get(index.path() + "/_doc/" + id);
+            return (isMissing(response) ? response.json() : response.require()).path("_version").asLong();
+        });
     }
 
-    private static boolean raise(RemoteIndex index, long version) {
-        RestClient.Response response =
-                index.rest().delete(index.path() + "/_doc/" + ID + "?version_type=external&version=" + version);
-        if (response.status() == HttpURLConnection.HTTP_CONFLICT) {
-            return false;
-        } else if (!isMissing(response)) {
-            response.require();
-        }
-        return true;
+    /** False if it is higher already. */
+    private boolean raise(String id, long version) {
+        return nodes.throughAny(index -> {
+            RestClient.Response response = index.rest().delete(index.path() + "/_doc/" + id + "?version_type=external_gte&version=" + version);
+            if (response.status() == HttpURLConnection.HTTP_CONFLICT) {
+                return false;
+            } else if (!isMissing(response)) {
+                response.require();
+            }
+            return true;
+        });
     }
 
     private static boolean isMissing(RestClient.Response response) {
@@ -78,6 +90,6 @@ final class FirstLoadTurn implements AutoCloseable {
 
     @Override
     public void close() {
-        held.ifPresent(version -> nodes.throughAny(index -> raise(index, version + 1)));
+        held.ifPresent(version -> raise(TURN, version + 1));
     }
 }
