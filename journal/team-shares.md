@@ -58,3 +58,8 @@ For two minutes after a fault a query could take its cut, wait 6 s or more for i
 So a cluster that runs above what it can bear without a node now gets refusals when it loses one.
 
 **The cost.** The simulated case that must refuse nothing went from 80% of capacity to 55%. `returning_node_slows_the_others.py slowed` had 246 failures before that exception and none with it, so it is again listed as expected to fail. It was not run again.
+
+## The exception came back
+
+Without it the fault check broke promise 6. With turned knobs, three cold nodes on four cores, and a kill at 3.6 s, 41 of 3,384 queries to sound nodes were refused. The check stays as it is, so `UsualLoad` is restored, with its tests at their former loads. It is one for all teams.
+It can go once a cluster at such a load has the cores to spare. Removing it only moves the broken promise from 9 to 6.

@@ -123,7 +123,8 @@ class LoadTest {
         Path file = Files.writeString(dir.resolve("patient.csv"), "n\n1\n");
         Set<String> seen = ConcurrentHashMap.newKeySet();
         // Each write of a tombstone loses its first reply, as does the first request of each other method.
-        HttpServer proxy = proxy((request, answer) -> request.contains(" /patient") && seen.add(request.startsWith("DELETE") ? request : request.replaceFirst(" .*", ""))
+        HttpServer proxy = proxy((request, answer) -> request.contains(" /patient")
+                        && seen.add(request.startsWith("DELETE") ? request : request.replaceFirst(" .*", ""))
                 ? new RestClient.Response(503, answer.body())
                 : answer);
         try {
@@ -133,7 +134,8 @@ class LoadTest {
         } finally {
             proxy.stop(0);
         }
-        assertThat(seen.stream().map(request -> request.replaceFirst(" .*", ""))).containsOnly("GET", "PUT", "POST", "DELETE");
+        assertThat(seen.stream().map(request -> request.replaceFirst(" .*", "")))
+                .containsOnly("GET", "PUT", "POST", "DELETE");
     }
 
     @Test

@@ -12,6 +12,7 @@ import io.cutline.core.cpu.QueueDelay;
 import io.cutline.core.cpu.Team;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.exec.admission.Ticket.State;
+import io.cutline.metadata.NodeInfo;
 import io.cutline.metadata.Timings;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -77,6 +78,7 @@ public final class Admission {
     private final Scheduler clock;
     private final Function<Team, QueueDelay> ownDelay;
     private final ColdStart coldStart;
+    private final UsualLoad usualLoad = new UsualLoad();
     /** In the order in which they were made. */
     private final List<TeamDoor> doors = new ArrayList<>();
     /** The same, for any thread to read. */
@@ -112,6 +114,11 @@ public final class Admission {
     /** Takes note of whether the nodes are small. */
     public synchronized void pace(Timings timings) {
         resize(sizing.part(), timings.areSparing());
+    }
+
+    /** Takes note of the nodes as the metadata lists them now. */
+    public synchronized void see(Map<String, NodeInfo> nodes) {
+        usualLoad.see(nodes, now());
     }
 
     private void resize(double part, boolean sparing) {
@@ -167,13 +174,17 @@ public final class Admission {
             Lane lane = isLong ? door.longLane : door.shortLane;
             Ticket ticket =
                     new Ticket(this, door.team, shape, known.orElse(UNKNOWN).cpuNanos(), now());
+            usualLoad.noteArrival(shape, now());
             if (lane.waiting() == 0 && lane.hasRoom()) {
                 run(ticket, lane);
                 ticket.letRun();
                 return ticket;
             }
             Lane.Queue queue = lane.queueFor(ticket);
-            if (maxWait.isZero() || !queue.wouldOutlast(maxWait.toNanos(), now()) || beginsCold(ticket, maxWait)) {
+            if (maxWait.isZero()
+                    || !queue.wouldOutlast(maxWait.toNanos(), now())
+                    || waitsOutAFault(ticket, maxWait)
+                    || beginsCold(ticket, maxWait)) {
                 coldStart.noteQueue(waiting(), now());
                 queue.add(ticket);
                 ticket.state = new State.Waiting(
@@ -241,8 +252,18 @@ public final class Admission {
                 " ms)");
     }
 
+    private static boolean mayBeExcused(Duration maxWait) {
+        return maxWait.compareTo(LEAST_EXCUSED_WAIT) >= 0;
+    }
+
+    private boolean waitsOutAFault(Ticket ticket, Duration maxWait) {
+        // Its shape may have been new when it came.
+        boolean isLong = costs.asMap().getOrDefault(ticket.shape, UNKNOWN).cpuNanos() > LONG_CPU_NANOS;
+        return mayBeExcused(maxWait) && usualLoad.excuses(ticket.shape, isLong, now());
+    }
+
     private boolean beginsCold(Ticket ticket, Duration maxWait) {
-        return maxWait.compareTo(LEAST_EXCUSED_WAIT) >= 0
+        return mayBeExcused(maxWait)
                 && coldStart.excuses(ticket.sinceNanos, running(), now())
                 && coldStart.bears(
                         ticket,
@@ -256,6 +277,11 @@ public final class Admission {
         if (!(ticket.state instanceof State.Waiting waiting)) {
             return () -> {};
         }
+        if (waitsOutAFault(ticket, maxWait)) {
+            ticket.state = new State.Waiting(
+                    waiting.queue(), clock.schedule(UsualLoad.GRACE, () -> markOverdue(ticket, lane)));
+            return () -> ticket.admitted.complete(null);
+        }
         boolean excused = beginsCold(ticket, maxWait);
         leave(ticket, new State.Closed());
         if (excused) {
@@ -265,6 +291,16 @@ public final class Admission {
         waiting.queue().noteExpiry(now());
         refused++;
         return () -> ticket.admitted.completeExceptionally(refusal("did not begin", maxWait));
+    }
+
+    private void markOverdue(Ticket ticket, Lane lane) {
+        synchronized (this) {
+            ticket.overdue = true;
+            if (ticket.state instanceof State.Waiting) {
+                usualLoad.noteOverrun(lane.overrun());
+            }
+        }
+        admitWaiting();
     }
 
     synchronized void resume(Ticket ticket) {

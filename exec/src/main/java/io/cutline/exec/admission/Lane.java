@@ -19,6 +19,9 @@ final class Lane {
     private static final double LONG_WAIT_NANOS = 2e9;
     private static final int VERY_LONG = 256;
 
+    /** So many overdue queries may run beyond the window. More would only fill the memory. */
+    private static final int ROOM_FOR_OVERDUE = 32;
+
     final Window window;
     final SequencedSet<Ticket> running = new LinkedHashSet<>();
     private final Queue ordinary = new Queue();
@@ -54,6 +57,10 @@ final class Lane {
             return tickets.isEmpty() ? 0 : nowNanos - tickets.getFirst().sinceNanos;
         }
 
+        boolean isOverdue() {
+            return !tickets.isEmpty() && tickets.getFirst().overdue;
+        }
+
         void noteExpiry(long nowNanos) {
             expiredNanos = OptionalLong.of(nowNanos);
         }
@@ -87,6 +94,11 @@ final class Lane {
         return running.size() < window.size();
     }
 
+    /** How many run beyond the window. */
+    int overrun() {
+        return running.size() - window.size();
+    }
+
     int waiting() {
         return ordinary.tickets.size() + light.tickets.size();
     }
@@ -118,7 +130,8 @@ final class Lane {
 
     /** Takes the next ticket out of its queue, if there is room for it. */
     Optional<Ticket> poll() {
-        if (waiting() == 0 || !hasRoom()) {
+        boolean overruns = (ordinary.isOverdue() || light.isOverdue()) && overrun() < ROOM_FOR_OVERDUE;
+        if (waiting() == 0 || !(hasRoom() || overruns)) {
             return Optional.empty();
         }
         boolean lightIsOldest = ordinary.tickets.isEmpty()

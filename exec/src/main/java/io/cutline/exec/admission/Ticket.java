@@ -26,6 +26,7 @@ public final class Ticket implements AutoCloseable {
     final long expectedNanos;
 
     final CompletableFuture<Void> admitted = new CompletableFuture<>();
+    private final CompletableFuture<Void> turn = new CompletableFuture<>();
     private final Team team;
     private final Admission admission;
 
@@ -39,6 +40,9 @@ public final class Ticket implements AutoCloseable {
 
     /** How many its queue had admitted when it came. */
     long admittedBefore;
+
+    /** Whether it has begun, and waited too long for its turn. */
+    boolean overdue;
 
     /** The user against whose limit it counts, or null. */
     volatile String countedFor;
@@ -61,12 +65,18 @@ public final class Ticket implements AutoCloseable {
         return admitted;
     }
 
+    /** Completes when a query that has begun may use the workers. Only beside a fault is that later. It never fails. */
+    public CompletableFuture<Void> turn() {
+        return turn;
+    }
+
     /** Whose share its work counts against. */
     public Team team() {
         return team;
     }
 
     void letRun() {
+        turn.complete(null);
         admitted.complete(null);
     }
 

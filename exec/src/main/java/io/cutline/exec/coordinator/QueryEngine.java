@@ -101,6 +101,7 @@ public final class QueryEngine implements Engine, AutoCloseable {
                     .filter(node -> node.up() && node.traits().coordinates())
                     .count());
             admission.pace(Timings.of(state));
+            admission.see(state.nodes());
         });
         var exchanges = new ExchangeManager(
                 host.health(), host.scheduler(), host.catalog(), settings.branching(), admission::heard);

@@ -7,38 +7,101 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.exec.admission.SimulatedLoad.Kind;
 import io.cutline.exec.admission.SimulatedLoad.Outcome;
+import io.cutline.metadata.NodeInfo;
 import io.cutline.simulation.Seeds;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What is refused while some node catches up, and so slows the others. All times are simulated. */
 class RecoveryBacklogTest {
     private static final List<Kind> MIX = List.of(new Kind(1, 0.5, 30), new Kind(2, 0.5, 90));
-    private static final double SLOWNESS = 1.6;
 
-    /** From second 10 to 30. */
-    private static SimulatedLoad slowed(long seed, double shareOfCapacity) {
-        SimulatedLoad load = new SimulatedLoad(seed);
-        load.offer(MIX, shareOfCapacity * capacity(MIX), ofSeconds(40));
-        load.coldness = second -> second > 10 && second < 30 ? SLOWNESS : 1;
-        load.sim.run(ofSeconds(60));
+    /** A node that was away is listed as up in second 30, or not. */
+    private static SimulatedLoad offered(long seed, double shareOfCapacity, boolean returns) {
+        SimulatedLoad load = new SimulatedLoad(seed, ColdStart::over);
+        load.offer(MIX, shareOfCapacity * capacity(MIX), ofSeconds(80));
+        list(load, false);
+        load.sim.after(ofSeconds(30), () -> list(load, returns));
         return load;
     }
 
-    @Test
-    void aLoadThatTheSlowedNodesCanBearIsNotRefused() {
-        Seeds.run(3, 20, seed -> assertThat(slowed(seed, 0.55).outcomes).allMatch(Outcome::answered));
+    private static void list(SimulatedLoad load, boolean up) {
+        var listed = Map.of("away", new NodeInfo("away", "", "", "", "", up, false));
+        load.nodes.forEach(node -> node.admission.see(listed));
+    }
+
+    private static SimulatedLoad slowed(long seed, int untilSecond, boolean returns) {
+        SimulatedLoad load = offered(seed, 0.8, returns);
+        load.coldness = second -> second > 30 && second < untilSecond ? 1.6 : 1;
+        load.sim.run(ofSeconds(150));
+        return load;
+    }
+
+    private static long refused(SimulatedLoad load) {
+        return load.outcomes.stream().filter(one -> !one.answered()).count();
     }
 
     /** Promise 9 has no exception for a fault. */
     @Test
-    void whatTheyCannotBearIsRefusedInTimeAndNoAnswerIsLate() {
+    void eachQueryBeginsOrIsRefusedWithinItsLimit() {
+        assertThat(slowed(0, 80, true).outcomes.stream()
+                        .mapToLong(Outcome::begunNanos)
+                        .max())
+                .hasValue(SimulatedLoad.MAX_WAIT.toNanos());
+    }
+
+    @Test
+    void aLoadNearCapacityIsNotRefusedWhileRecoveryTakesCores() {
         Seeds.run(3, 20, seed -> {
-            SimulatedLoad load = slowed(seed, 0.8);
-            assertThat(load.outcomes).allMatch(one -> one.begunNanos() <= SimulatedLoad.MAX_WAIT.toNanos());
-            assertThat(millisAt(0.99, load.outcomes)).isLessThan(3000);
-            assertThat(load.rate(15, 30, _ -> true)).isGreaterThan(0.9 * capacity(MIX) / SLOWNESS);
-            assertThat(load.sent(35, 40, _ -> true)).isNotEmpty().allMatch(Outcome::answered);
+            SimulatedLoad load = slowed(seed, 45, true);
+            assertThat(refused(load)).isZero();
+            assertThat(millisAt(0.95, load.sent(75, 80, _ -> true))).isLessThan(500);
         });
+    }
+
+    /** All at once they would fill the memory, and each take as long as the whole backlog. */
+    @Test
+    void fewOfThoseThatHaveBegunRunBeyondTheWindow() {
+        SimulatedLoad load = offered(0, 0.8, true);
+        load.coldness = second -> second > 30 ? 20 : 1;
+        load.sim.run(ofSeconds(50));
+        long running =
+                load.started - load.outcomes.stream().filter(Outcome::answered).count();
+        assertThat(running).isBetween(1L, 64L * SimulatedLoad.NODES);
+    }
+
+    @Test
+    void withNoFaultTheSameBacklogIsRefused() {
+        SimulatedLoad load = slowed(0, 45, false);
+        assertThat(load.sent(0, 30, _ -> true)).isNotEmpty().allMatch(one -> one.answered());
+        assertThat(load.sent(30, 45, _ -> true)).anyMatch(one -> !one.answered());
+    }
+
+    @Test
+    void aLoadThatStaysTooMuchIsInTheEndRefusedAsAnyOther() {
+        SimulatedLoad load = slowed(0, 80, true);
+        assertThat(millisAt(1, load.outcomes)).isLessThan(9000);
+        assertThat(millisAt(0.99, load.sent(70, 80, _ -> true))).isLessThan(3000);
+        assertThat(load.rate(35, 80, _ -> true)).isGreaterThan(0.9 * capacity(MIX) / 1.6);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 30", "9, 400"})
+    void aFloodBesideAFaultIsRefusedAllTheSame(int shape, int cpuMillis) {
+        Kind flood = new Kind(shape, 1, cpuMillis);
+        List<Outcome> sent = flooded(flood, true);
+        assertThat(sent).anyMatch(one -> !one.answered());
+        assertThat(millisAt(0.99, sent)).isLessThan(1.25 * millisAt(0.99, flooded(flood, false)));
+    }
+
+    private static List<Outcome> flooded(Kind flood, boolean returns) {
+        SimulatedLoad load = offered(0, 0.4, returns);
+        load.sim.run(ofSeconds(35));
+        load.offer(List.of(flood), 2 * capacity(List.of(flood)), ofSeconds(20));
+        load.sim.run(ofSeconds(150));
+        return load.sent(35, 55, flood::equals);
     }
 }

@@ -108,14 +108,17 @@ final class SimulatedLoad {
             Ticket ticket = node.admission.enter(kind.team, kind.shape, maxWait);
             ticket.admitted().whenComplete((_, refusal) -> {
                 long begunNanos = refusal == null ? sim.nowNanos() - sentNanos : -1;
-                (refusal == null ? node.run(kind, ticket) : CompletableFuture.completedFuture(null)).thenRun(() -> {
-                    ticket.used((long) (coldness.applyAsDouble(sentNanos / 1e9)
-                            * kind.cpuMillis
-                            * 1e6
-                            * sim.random().nextDouble(0.5, 1.5)));
-                    ticket.close();
-                    end.accept(begunNanos);
-                });
+                (refusal == null
+                                ? ticket.turn().thenCompose(_ -> node.run(kind, ticket))
+                                : CompletableFuture.completedFuture(null))
+                        .thenRun(() -> {
+                            ticket.used((long) (coldness.applyAsDouble(sentNanos / 1e9)
+                                    * kind.cpuMillis
+                                    * 1e6
+                                    * sim.random().nextDouble(0.5, 1.5)));
+                            ticket.close();
+                            end.accept(begunNanos);
+                        });
             });
         } catch (CutlineException _) {
             end.accept(-1L);

@@ -105,6 +105,11 @@ final class CancellationToken implements AutoCloseable {
         awaitQueue(given.admitted());
     }
 
+    /** Waits until a statement that has begun may use the workers. */
+    void awaitTurn() {
+        ticket.map(Ticket::turn).filter(turn -> !turn.isDone()).ifPresent(this::await);
+    }
+
     /** Empty unless the statement came through the door. */
     Optional<Team> team() {
         return ticket.map(Ticket::team);

@@ -194,6 +194,7 @@ final class Queries implements QueryResult.Owner {
 
     private QueryResult.Run run(PreparedQuery query, List<Object> values, Snapshot snapshot, CancellationToken watch) {
         try {
+            watch.awaitTurn();
             Engine.Query bound = bind(query.planned(), values, snapshot, watch);
             // Literals that were lifted are still in the tokens, and a query that has any has no other values.
             List<Expr.Literal> parameters = bound.params().subList(0, values.size());

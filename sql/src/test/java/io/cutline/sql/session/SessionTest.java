@@ -13,6 +13,7 @@ import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
 import io.cutline.cut.Cuts;
 import io.cutline.exec.admission.Ticket;
+import io.cutline.metadata.NodeInfo;
 import io.cutline.sql.Prepared;
 import io.cutline.sql.Result;
 import io.cutline.sql.Session;
@@ -20,6 +21,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -114,6 +116,32 @@ class SessionTest extends OneSession {
         others.getFirst().close();
         run(QUERY + ";" + QUERY);
         node.pass(Duration.ofMillis(300));
+    }
+
+    @Test
+    void besideAFaultAQueryTakesItsCutWithinItsLimitAndRunsInItsTurn() {
+        List<Ticket> others = Stream.generate(
+                        () -> node.admission.enter(Caller.UNRESTRICTED.team(""), 0, Duration.ZERO))
+                .limit(node.admission.shortWindow())
+                .toList();
+        for (boolean up : List.of(true, false)) {
+            node.admission.see(Map.of("away", new NodeInfo("away", "", "", "", "", up, false)));
+        }
+        CompletableFuture<Void> hasCut = new CompletableFuture<>();
+        node.afterAcquiring = () -> hasCut.complete(null);
+        var answered = CompletableFuture.runAsync(() -> run(QUERY), Thread::startVirtualThread);
+        var begun = CompletableFuture.anyOf(hasCut, answered).orTimeout(30, TimeUnit.SECONDS);
+        while (!begun.isDone()) {
+            node.pass(Duration.ofSeconds(2));
+        }
+        begun.join();
+        assertThat(node.admission.waiting()).isOne();
+        assertThat(node.queries).isEmpty();
+
+        others.getFirst().close();
+        answered.join();
+        assertThat(node.queries).hasSize(1);
+        node.pass(Duration.ofSeconds(2));
     }
 
     @Test

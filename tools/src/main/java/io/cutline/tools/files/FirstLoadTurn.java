@@ -1,8 +1,8 @@
 package io.cutline.tools.files;
 
-import java.security.SecureRandom;
 import io.cutline.tools.client.RestClient;
 import java.net.HttpURLConnection;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.concurrent.locks.LockSupport;
@@ -66,14 +66,17 @@ final class FirstLoadTurn implements AutoCloseable {
     private long versionOf(String id) {
         return nodes.throughAny(index -> {
             RestClient.Response response = index.rest().get(index.path() + "/_doc/" + id);
-            return (isMissing(response) ? response.json() : response.require()).path("_version").asLong();
+            return (isMissing(response) ? response.json() : response.require())
+                    .path("_version")
+                    .asLong();
         });
     }
 
     /** False if it is higher already. */
     private boolean raise(String id, long version) {
         return nodes.throughAny(index -> {
-            RestClient.Response response = index.rest().delete(index.path() + "/_doc/" + id + "?version_type=external_gte&version=" + version);
+            RestClient.Response response =
+                    index.rest().delete(index.path() + "/_doc/" + id + "?version_type=external_gte&version=" + version);
             if (response.status() == HttpURLConnection.HTTP_CONFLICT) {
                 return false;
             } else if (!isMissing(response)) {
