@@ -66,7 +66,26 @@ The origins' 10 CPU-ms a query, which classes nearly end, are not in these figur
 
 On one node with all 60 million suppliers, the first version cost 58 CPU-ms a join where 09c368c4 took 25.6. The cause is inferred, since that run's log was not kept. On a smaller node the first joins went by numbers, and the
 index was built before any class had come. Listed in place, each class then has a cell in every slab, which is 150,000 look-ups a query, and one idle thread needs minutes to build it again.
-So scattered classes are now declined, and the new build takes half the cores. A burst of changes had also waited five minutes for its slabs to rest, and now waits for none.
+So a large index now waits for its classes. Scattered ones are declined, and the new build takes half the cores. A burst of changes had also waited five minutes for its slabs to rest, and now waits for none.
+
+## One node's share, as real processes
+
+`one-share.sh DIR 10 1 18g` on ten cores of a quiet machine: 83 million orders and all 60 million suppliers, beside 20,000 writes a second. Each line is one load, timed after `age` and a restart.
+The builds did not alternate. 09c368c4 was timed only on another, busier machine, at 25.6 CPU-ms a join.
+
+| build | cores for writes alone | cores at 100 joins a second | CPU-ms a join | p99 at 100 and at 300, ms | most joins a second |
+| --- | ---: | ---: | ---: | --- | ---: |
+| 4a2c659f, with no classes in use and a third of the changes | 1.18 | 4.21 | 30 | 86 | 425 |
+| e1bca5e4, built before its classes | 2.16 | 7.98 | 58 | 1,600 | 348 |
+| e7483af2, in its first minute, while slabs were presumably being sorted | 1.54 | 6.21 | 47 | 422 | |
+| e7483af2, later | 1.54 | | 14.5 at 300 a second, 12.3 at 200 | 81 at 300 | |
+| d832f465 | 1.02 | 2.39, 2.97, 2.70 | **14, 20, 17**; 17 at 300 a second | 35 to 51; 76 | 437 |
+
+120 of 120 answers were right for e1bca5e4 and for e7483af2. The other runs' answers were not checked. Alone, e7483af2 took 14 CPU-ms for `latest`, 12 for `spend`, 39 for `top`, 7 for `buyer`, 20 for `search`, 33 for `threeway` and 54 for `idle`.
+
+**The target of 8 is missed, and the most joins a second have not risen.** Offered 1,000 a second, d832f465 refused 70%, and in the next half minute it refused a tenth of 300 a second, with a profiler attached.
+In that profile the slabs have half of all samples, and probing tails is the largest part, at about 13%. So the likely cause is that rewrites wait for idle cores while tails and pointers grow, which makes each join dearer.
+That was not tested. Rewrites were still running in the three profiles that followed. Their largest costs were looking up buyers' homes again, and sorting for running sums.
 
 ## Tests
 
@@ -81,4 +100,5 @@ It fails 15 of 16 seeds if an ended row leaves its key's lower bound standing. `
 - `threeway` reads a stored home for each row of the range. A code of the buyer's class in bit planes would spare two thirds of that.
 - A layout whose classes are scattered is built afresh only if there is room for two. Otherwise joins go on by numbers. Moving its keys a slab at a time would need no such room.
 - Without classes, a renumbering in about the same order loses the shortcuts, and nothing lays the rows out again until a third of the neighbours lie apart.
-- A slab could be sorted again when scans have paid as much for its pointers as that would cost, and not at a fixed share.
+- A rewrite could carry over its rows' stored homes, and merge the order of its running sums.
+- A slab could be sorted again, busy cores or not, when scans have paid as much for its pointers as that would cost, and not at a fixed share.
