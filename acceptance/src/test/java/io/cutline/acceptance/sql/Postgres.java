@@ -14,7 +14,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 
-/** The oracle: PostgreSQL 15 with the order of C, and the letters of C.UTF-8. */
+/** The oracle: PostgreSQL 15 with the order of C, the letters of C.UTF-8, and pg_trgm. */
 final class Postgres implements AutoCloseable {
     /** Agrees with Lucene's standard analyzer on the plain words that the tests search. */
     private static final String MATCH = """
@@ -35,6 +35,7 @@ final class Postgres implements AutoCloseable {
                 .setPGStartupWait(Duration.ofMinutes(2))
                 .start();
         execute(MATCH);
+        execute("CREATE EXTENSION pg_trgm");
     }
 
     Connection connect() throws SQLException {
