@@ -58,3 +58,8 @@ It failed seven tests. Five had plain causes: a stuck cut in one simulated upgra
 
 `PagingTest` failed once on crowded cores, with 7 scans of the projection where it wanted 8. With one thread it always fails, with 6. Once a part of a Bloom filter overflows a page, the later parts are read in one scan in order, as intended.
 So only the wasted scans of helping threads had made up the count. It is now asserted where it is a promise: for lists, and for filters that fit. And every page that begins at a key batch must try the projection, which was not checked before.
+
+## A guard that could no longer be staged
+
+`old_survey_empties_returned_index.py` killed an only replica's node and restarted it beside a paused peer. Since bug 410 was fixed, such a replica waits for that peer, so the index never turned green.
+The node now stops cleanly, and a port that never answers keeps the survey waiting. The pause comes a second later, after the greeting that bug 500 added. The verdict is unchanged.

@@ -3,6 +3,7 @@
 The first node then wakes, and on its old survey gives up the intact replica of a node that is up. With the argument `control`
 the pause comes before the command is sent.
 """
+import socket
 import sys
 from lib import *
 
@@ -13,18 +14,21 @@ with Cluster(4, "512m") as c:
     c.call(0, "PUT", f"/_nodes/n{ADMIN}/_drain")
     c.create("books", 3, {"n": "long"}, replicas=0)
     c.green()
-    c.signal(HOLDER, "STOP")
+    # After a crash an only replica would wait for the paused node's word. So it stops cleanly, and a port that never answers stands for its hang.
+    c.stop(HOLDER, "TERM")
+    host, port = c.nodes[HOLDER]["transport"].split(":")
+    hang = socket.create_server((host, int(port)), backlog=4096)
     while "[books]" not in str(c.call(ADMIN, "GET", "/_cluster/health")[1]["problems"]): time.sleep(.5)
     time.sleep(8)
     if control: c.signal(ADMIN, "STOP")
     command = spawn(lambda: say("accept-data-loss:", brief(c.call(ADMIN, "POST", "/books/_accept_data_loss"))))
-    time.sleep(1)
+    # A second for its greeting, and then half of the survey's wait.
+    time.sleep(2)
     c.signal(ADMIN, "STOP")
     time.sleep(1.5)
     if not command.is_alive():
         print("could not stage: the pause missed the command"); sys.exit(2)
-    # Restarted and not woken, or it would answer the question that waits in its socket.
-    c.stop(HOLDER); c.start(HOLDER)
+    hang.close(); c.start(HOLDER)
     c.green()
     status, reply = c.bulk(0, "books", [(i, {"n": i}) for i in range(300)])
     if status != 200 or reply["errors"]:
