@@ -121,6 +121,11 @@ public final class Admission {
         usualLoad.see(nodes, now());
     }
 
+    /** Takes note that this node has come to a cluster that already had indices. */
+    public synchronized void noteOwnReturn() {
+        usualLoad.noteOwnReturn(now());
+    }
+
     private void resize(double part, boolean sparing) {
         sizing = new TeamDoor.Sizing(sizing.cores(), part, sparing);
         doors.forEach(door -> door.resize(sizing));

@@ -64,6 +64,10 @@ final class UsualLoad {
     private Map<String, NodeInfo> nodes = Map.of();
     private OptionalLong faultNanos = OptionalLong.empty();
     private OptionalLong overdueNanos = OptionalLong.empty();
+
+    /** For a node that has returned: when it did, and then when its first query came. */
+    private OptionalLong joinedNanos = OptionalLong.empty();
+
     private long backlogSinceNanos;
     private int unusual;
     private boolean isFlood;
@@ -75,6 +79,12 @@ final class UsualLoad {
         nodes = listed;
     }
 
+    /** This node is the one that has returned. It sees no change in the listing, and cannot yet know what is usual. */
+    void noteOwnReturn(long nowNanos) {
+        faultNanos = OptionalLong.of(nowNanos);
+        joinedNanos = faultNanos;
+    }
+
     /** A quick restart is never listed as down. */
     private static boolean differ(NodeInfo before, NodeInfo after) {
         return before.up() != after.up()
@@ -84,6 +94,9 @@ final class UsualLoad {
 
     void noteArrival(int shape, long nowNanos) {
         Arrivals one = new Arrivals(1, 1, nowNanos);
+        if (all.lately() == 0 && joinedNanos.isPresent()) {
+            joinedNanos = OptionalLong.of(nowNanos);
+        }
         all = all.plus(one);
         byShape.asMap().merge(shape, one, Arrivals::plus);
     }
@@ -97,7 +110,8 @@ final class UsualLoad {
         }
         overdueNanos = OptionalLong.of(nowNanos);
         Arrivals alike = byShape.getIfPresent(shape);
-        if (alike == null || !alike.areUsual() || !all.areUsual()) {
+        boolean knowsUsual = !isWithin((long) LATELY_NANOS, joinedNanos, nowNanos);
+        if (knowsUsual && (alike == null || !alike.areUsual() || !all.areUsual())) {
             unusual += isLong ? A_LONG_ONE_COUNTS : 1;
         }
         boolean besideFault = isWithin(FAULT_LASTS_NANOS, faultNanos, nowNanos);

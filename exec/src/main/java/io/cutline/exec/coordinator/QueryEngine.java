@@ -35,6 +35,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
@@ -95,6 +96,7 @@ public final class QueryEngine implements Engine, AutoCloseable {
         worker.serve(host.transport());
         admission = new Admission(
                 host.transport().self(), settings.cores(), host.scheduler(), cpu::delay, ColdStart.ofFreshNode());
+        AtomicBoolean hasSeenState = new AtomicBoolean();
         host.scheduler().repeat(LOOK_AT_NODES_EVERY, () -> {
             ClusterState state = host.catalog().state();
             admission.shareAmong(state.nodes().values().stream()
@@ -102,6 +104,11 @@ public final class QueryEngine implements Engine, AutoCloseable {
                     .count());
             admission.pace(Timings.of(state));
             admission.see(state.nodes());
+            if (state.version() > 0
+                    && !hasSeenState.getAndSet(true)
+                    && !state.indices().isEmpty()) {
+                admission.noteOwnReturn();
+            }
         });
         var exchanges = new ExchangeManager(
                 host.health(), host.scheduler(), host.catalog(), settings.branching(), admission::heard);

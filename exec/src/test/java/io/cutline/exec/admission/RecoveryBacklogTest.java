@@ -62,6 +62,17 @@ class RecoveryBacklogTest {
         });
     }
 
+    @ParameterizedTest
+    @CsvSource({"true", "false"})
+    void aNodeWaitsOutItsOwnReturnThoughItHasNoHistory(boolean hasReturned) {
+        SimulatedLoad load = new SimulatedLoad(0, ColdStart::over);
+        load.nodes.stream().filter(_ -> hasReturned).forEach(node -> node.admission.noteOwnReturn());
+        load.offer(MIX, 0.8 * capacity(MIX), ofSeconds(40));
+        load.coldness = second -> second < 15 ? 1.6 : 1;
+        load.sim.run(ofSeconds(60));
+        assertThat(refused(load) == 0).isEqualTo(hasReturned);
+    }
+
     /** All at once they would fill the memory, and each take as long as the whole backlog. */
     @Test
     void fewOfThoseThatHaveBegunRunBeyondTheWindow() {

@@ -334,16 +334,22 @@ final class ProjectionDemand {
     private void force(List<ShardReader> readers) {
         Map<LiveShard, Long> seqNos = new HashMap<>();
         readers.forEach(reader -> seqNos.put(((PartsReader) reader).source(), reader.seqNo()));
-        // It holds a lock that other scans take, so it must keep its core.
-        CpuScheduler.keepingCore(() -> Effort.unstoppable(() -> alone(() -> {
-            if (!keeper.isResting()) {
-                boolean builds = keeper.lacksRows(workshop.shardsOf(index, key));
-                work(builds, shard -> seqNos.computeIfAbsent(shard, Projection::laggingSeqNo), 1);
-            }
-            if (isOneIn(SCANS_PER_MERGE)) {
-                keeper.attempt(ProjectionMaintainer.Step.TIDY, () -> keeper.mergeAtRandom(readers));
-            }
-        })));
+        // Scans that wait for a build give up their cores, or they would stop every other query on the node.
+        CpuScheduler.lock(working);
+        try {
+            // It holds a lock that other scans take, so it must keep its core.
+            CpuScheduler.keepingCore(() -> Effort.unstoppable(() -> alone(() -> {
+                if (!keeper.isResting()) {
+                    boolean builds = keeper.lacksRows(workshop.shardsOf(index, key));
+                    work(builds, shard -> seqNos.computeIfAbsent(shard, Projection::laggingSeqNo), 1);
+                }
+                if (isOneIn(SCANS_PER_MERGE)) {
+                    keeper.attempt(ProjectionMaintainer.Step.TIDY, () -> keeper.mergeAtRandom(readers));
+                }
+            })));
+        } finally {
+            working.unlock();
+        }
     }
 
     /** Has it take what was saved, and build the rest at once. */
