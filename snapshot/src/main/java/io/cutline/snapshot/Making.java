@@ -6,8 +6,8 @@ import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.cutline.core.ErrorCode;
 import io.cutline.cut.Cut;
-import io.cutline.cut.CutCatalog;
 import io.cutline.cut.CutLease;
+import io.cutline.cut.ReadView;
 import io.cutline.metadata.ClusterState;
 import io.cutline.metadata.IndexInfo;
 import io.cutline.metadata.Repository;
@@ -89,14 +89,13 @@ public final class Making {
     private Moment takeCut() {
         for (int attempt = 0; attempt < ATTEMPTS_AT_A_CUT; attempt++) {
             List<IndexInfo> before = chosenIn(parts.currentState());
-            CutLease lease = parts.cuts().acquire(CutCatalog.toCopy(before)).join();
+            CutLease lease = parts.cuts().acquire(ReadView.toCopy(before)).join();
             try {
                 ClusterState state = parts.currentState();
                 List<IndexInfo> after = chosenIn(state);
+                ReadView view = new ReadView(lease.cut(), state);
                 if (Lists.transform(after, IndexInfo::uuid).equals(Lists.transform(before, IndexInfo::uuid))
-                        && after.stream()
-                                .allMatch(index ->
-                                        lease.cut().covers(index) && CutCatalog.hasAliasesOf(lease.cut(), index))) {
+                        && after.stream().allMatch(index -> view.shows(index, true))) {
                     return new Moment(lease, state, after);
                 }
             } catch (RuntimeException e) {

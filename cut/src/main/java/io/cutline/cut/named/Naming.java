@@ -3,9 +3,9 @@ package io.cutline.cut.named;
 import com.google.common.collect.Maps;
 import io.cutline.core.ErrorCode;
 import io.cutline.cut.Cut;
-import io.cutline.cut.CutCatalog;
 import io.cutline.cut.CutLease;
 import io.cutline.cut.Cuts;
+import io.cutline.cut.ReadView;
 import io.cutline.metadata.ClusterState;
 import io.cutline.metadata.CutChange;
 import io.cutline.metadata.FormerNames;
@@ -65,7 +65,7 @@ final class Naming {
     }
 
     CompletableFuture<NamedCut> ofThePresent() {
-        Cuts.Wanted latest = CutCatalog.toCopy(indices);
+        Cuts.Wanted latest = ReadView.toCopy(indices);
         return listWhile(() -> steps.log(indices, begun.pin(), Step.HOLD)
                 .thenCompose(_ -> holding(cuts.acquire(latest), lease -> fix(lease, List::of))));
     }
@@ -156,7 +156,7 @@ final class Naming {
                 .flatMap(List::stream)
                 .collect(Collectors.toSet());
         List<NamedCut.Covered> covered = indices.stream()
-                .map(then -> covered(state.requireIndex(then.name()), cut, outside))
+                .map(then -> covered(state.requireIndex(then.name()), new ReadView(cut, state), outside))
                 .toList();
         return new NamedCut(
                         begun.name(),
@@ -170,8 +170,9 @@ final class Naming {
                 .withFirstAge(lease.ageMillis());
     }
 
-    private static NamedCut.Covered covered(IndexInfo index, Cut cut, Set<String> aliasesOfOthers) {
-        if (!CutCatalog.hasAliasesOf(cut, index)) {
+    private static NamedCut.Covered covered(IndexInfo index, ReadView view, Set<String> aliasesOfOthers) {
+        Cut cut = view.cut();
+        if (!view.hasNamesOf(index, true)) {
             throw ErrorCode.CUT_DOES_NOT_COVER.error(
                     "an alias of index [", index.name(), "] has changed since cut ", cut.id());
         }

@@ -7,9 +7,9 @@ import io.cutline.core.Glob;
 import io.cutline.core.cpu.Effort;
 import io.cutline.core.data.Batch;
 import io.cutline.cut.Cut;
-import io.cutline.cut.CutCatalog;
 import io.cutline.cut.CutLease;
 import io.cutline.cut.Cuts;
+import io.cutline.cut.ReadView;
 import io.cutline.metadata.ClusterState;
 import io.cutline.metadata.IndexInfo;
 import io.cutline.metadata.MetadataView;
@@ -320,7 +320,7 @@ final class Reading implements AutoCloseable {
         boolean mayHaveMoreFields = taken.postedVersion() == 0 && taken.name().isEmpty() && targets.missesAField();
         ClusterState state = mayHaveMoreFields
                 ? catalog.syncWhileLeased().join()
-                : CutCatalog.after(taken, catalog, CompletableFuture::join);
+                : ReadView.at(taken, catalog, CompletableFuture::join).state();
         boolean hasOwnNames = NamedCut.isName(askedCut()) || targets.areNamedSoIn(taken, state);
         if (!targets.holdAt(taken, state) || !(hasOwnNames || targets.wereNamedSoAt(taken, catalog.formerNames()))) {
             throw new Outdated();

@@ -8,6 +8,7 @@ import io.cutline.core.access.Right;
 import io.cutline.core.data.FieldType;
 import io.cutline.core.data.Mapping;
 import io.cutline.cut.Cut;
+import io.cutline.cut.ReadView;
 import io.cutline.ingest.IndexNames;
 import io.cutline.metadata.ClusterState;
 import io.cutline.metadata.FormerNames;
@@ -223,9 +224,10 @@ public final class Targets {
         } catch (CutlineException _) {
             return false;
         }
+        ReadView view = new ReadView(cut, state);
         return now.size() == indices.size()
                 && IntStream.range(0, now.size()).allMatch(i -> isAlike(indices.get(i), now.get(i)))
-                && now.stream().allMatch(index -> isNamedItself(index) || index.aliasedIn() <= cut.metadataVersion());
+                && now.stream().allMatch(index -> view.hasNamesOf(index, !isNamedItself(index)));
     }
 
     private boolean isNamedItself(IndexInfo index) {

@@ -8,6 +8,7 @@ import io.cutline.core.data.Mapping;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.value.Letters;
 import io.cutline.core.memory.MemoryAccount;
+import io.cutline.cut.ReadView;
 import io.cutline.metadata.ClusterState;
 import io.cutline.metadata.IndexInfo;
 import io.cutline.metadata.SavedView;
@@ -191,13 +192,15 @@ record Compiled(
         return indicesIn(state, Mapping::equals);
     }
 
-    /** The version of the metadata in which one of its aliases last changed, or 0 if it has none. */
-    long aliasedIn(List<IndexInfo> current) {
+    boolean readsByAlias(IndexInfo index) {
+        return aliases.containsValue(index.name());
+    }
+
+    /** The least version of the metadata from which a cut has its names. */
+    long leastVersion(List<IndexInfo> current) {
         long version = 0;
         for (IndexInfo index : current) {
-            if (aliases.containsValue(index.name())) {
-                version = Math.max(version, index.aliasedIn());
-            }
+            version = Math.max(version, ReadView.leastVersion(index, readsByAlias(index)));
         }
         return version;
     }

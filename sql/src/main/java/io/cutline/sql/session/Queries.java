@@ -14,7 +14,7 @@ import io.cutline.core.data.Type;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.memory.Memory;
 import io.cutline.cut.Cut;
-import io.cutline.cut.CutCatalog;
+import io.cutline.cut.ReadView;
 import io.cutline.exec.Engine;
 import io.cutline.exec.Execution;
 import io.cutline.metadata.ClusterState;
@@ -114,7 +114,7 @@ final class Queries implements QueryResult.Owner {
                 return false;
             }
             own.get().forEach(index -> indices.put(index.name(), index));
-            leastVersion = Math.max(leastVersion, query.planned().compiled().aliasedIn(own.get()));
+            leastVersion = Math.max(leastVersion, query.planned().compiled().leastVersion(own.get()));
         }
         ClockCheck clock = new ClockCheck(host.cuts(), !indices.isEmpty(), watch);
         try (Snapshot snapshot = transaction.snapshot(List.copyOf(indices.values()), leastVersion, watch)) {
@@ -275,7 +275,7 @@ final class Queries implements QueryResult.Owner {
                         transaction.holdCutForViews(watch);
                     }
                     Snapshot snapshot = transaction.snapshot(
-                            indices.get(), query.planned().compiled().aliasedIn(indices.get()), watch);
+                            indices.get(), query.planned().compiled().leastVersion(indices.get()), watch);
                     Optional<List<IndexInfo>> fitted = fit(query, snapshot, watch);
                     if (fitted.isPresent()) {
                         return snapshot.of(fitted.get());
@@ -304,9 +304,8 @@ final class Queries implements QueryResult.Owner {
         }
     }
 
-    /** An alias is the cut's if a state from after the cut shows no change to it since before the cut. */
     private Optional<List<IndexInfo>> fitLeased(PreparedQuery query, Cut cut, CancellationToken watch) {
-        ClusterState leased = CutCatalog.after(cut, host.catalog(), watch::await);
+        ClusterState leased = ReadView.at(cut, host.catalog(), watch::await).state();
         AskedCut.requireUndeleted(cut, leased);
         ClusterState state = transaction.holdNames() ? host.catalog().state() : leased;
         Optional<List<IndexInfo>> fitting = query.indicesIn(state);
@@ -316,8 +315,10 @@ final class Queries implements QueryResult.Owner {
             query.planAgain(watch);
             fitting = withAnyNewFields(query, host.catalog().state());
         }
-        return fitting.filter(indices -> indices.stream().allMatch(cut::covers))
-                .filter(indices -> query.planned().compiled().aliasedIn(indices) <= cut.metadataVersion());
+        ReadView view = new ReadView(cut, state);
+        Compiled compiled = query.planned().compiled();
+        return fitting.filter(
+                indices -> indices.stream().allMatch(index -> view.shows(index, compiled.readsByAlias(index))));
     }
 
     private static Optional<List<IndexInfo>> withAnyNewFields(PreparedQuery query, ClusterState state) {
