@@ -3,6 +3,7 @@ package io.cutline.exec.coordinator;
 import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.data.Batch;
 import io.cutline.core.memory.Memory;
+import io.cutline.exec.exchange.CallObserver;
 import io.cutline.exec.exchange.Exchange;
 import io.cutline.exec.exchange.ExchangeManager;
 import io.cutline.exec.operator.Sink;
@@ -35,7 +36,10 @@ final class Pages implements AutoCloseable {
         this.coordinator = coordinator;
         this.control = control;
         this.memory = memory;
-        exchange = coordinator.exchanges().open(job, this::askHere, memory);
+        CallObserver observer = control.timeline()
+                .map(timeline -> timeline.scan(job.index().name(), job.byJoinIndex()))
+                .orElse(CallObserver.NONE);
+        exchange = coordinator.exchanges().open(job, this::askHere, memory, observer);
     }
 
     /** Hands on the pages, and closes. If it is told to pause, it gives the cursors from which to read the rest. */

@@ -2,6 +2,7 @@ package io.cutline.exec.coordinator;
 
 import io.cutline.core.CutlineException;
 import io.cutline.core.cpu.CpuScheduler;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -13,14 +14,20 @@ final class QueryControl {
     private volatile CutlineException reason;
     private final Queue<CompletableFuture<?>> watched = new ConcurrentLinkedQueue<>();
     private final LongSupplier patienceMillis;
+    private final Optional<QueryTimeline> timeline;
 
     /** For work that joins nothing. */
     QueryControl() {
-        this(() -> 0);
+        this(() -> 0, Optional.empty());
     }
 
-    QueryControl(LongSupplier patienceMillis) {
+    QueryControl(LongSupplier patienceMillis, Optional<QueryTimeline> timeline) {
         this.patienceMillis = patienceMillis;
+        this.timeline = timeline;
+    }
+
+    Optional<QueryTimeline> timeline() {
+        return timeline;
     }
 
     /** How much longer the query may wait for a join index or numbering that is being built. */

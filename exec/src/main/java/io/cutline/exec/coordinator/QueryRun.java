@@ -42,7 +42,7 @@ final class QueryRun implements Execution, OutputBuffer.Owner, IdleHolder {
     private final Permit place;
     private final Function<Subqueries, PhysicalPlan> planner;
     private final Scans.Reader reader;
-    private final QueryControl control = new QueryControl(this::patienceMillis);
+    private final QueryControl control;
     private final long startNanos;
     private final Task task = new Task(CpuScheduler.inheritedPriority());
     /** On other nodes a warm-up's tasks would rank with clients', or else creep while they held the few places for tasks. */
@@ -70,6 +70,7 @@ final class QueryRun implements Execution, OutputBuffer.Owner, IdleHolder {
             Scans.Reader reader) {
         this.coordinator = coordinator;
         startNanos = coordinator.host().scheduler().nanoTime();
+        control = new QueryControl(this::patienceMillis, QueryTimeline.ifWanted(coordinator.host().scheduler()::nanoTime));
         outputMemory = coordinator.accounts().get();
         Spool spool = new Spool(
                 coordinator.spillFolder().forQuery(coordinator.settings().spill()));
@@ -115,7 +116,9 @@ final class QueryRun implements Execution, OutputBuffer.Owner, IdleHolder {
 
     private void run() {
         orFail(() -> {
+            control.timeline().ifPresent(QueryTimeline::admitted);
             attempt.run();
+            control.timeline().ifPresent(timeline -> timeline.log(query.plan().types(), CpuScheduler.heldNanos()));
             noteEnd(WaitingRows.isBrief(answeredBytes, CpuScheduler.heldNanos()));
             WaitingRows rows = waiting;
             waiting = null;
@@ -308,6 +311,7 @@ final class QueryRun implements Execution, OutputBuffer.Owner, IdleHolder {
                 last = runner;
                 subqueries.replanner().ifPresent(replanner -> runner.reportTo(changingPlans(replanner)));
                 explain(subqueries, next);
+                control.timeline().ifPresent(QueryTimeline::planned);
                 try {
                     runner.run(
                             next.answer(),

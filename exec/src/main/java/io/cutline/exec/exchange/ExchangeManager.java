@@ -127,8 +127,12 @@ public final class ExchangeManager {
      * @param memory is charged for the pages that have arrived and are not yet taken
      */
     public Exchange<Packed> open(Job job, LocalWorker local, Memory memory) {
+        return open(job, local, memory, CallObserver.NONE);
+    }
+
+    public Exchange<Packed> open(Job job, LocalWorker local, Memory memory, CallObserver observer) {
         var holders = new FragmentHolders(transport, job.id());
-        return new Exchange<>(this, new ScanStage(this, job, local, holders, Optional.empty()), memory);
+        return new Exchange<>(this, new ScanStage(this, job, local, holders, Optional.empty(), observer), memory);
     }
 
     /** @param cursors in rising order of shard, or {@link RemoteWork#WHOLE} */

@@ -131,7 +131,7 @@ public final class Relay {
                 scan.fetched(),
                 () -> scan.patienceMillisAfter(exchanges.scheduler.nanoTime() - startNanos));
         Memory memory = held.memory.part();
-        var stage = new ScanStage(exchanges, job, local, held.fragmentHolders, Optional.of(scan));
+        var stage = new ScanStage(exchanges, job, local, held.fragmentHolders, Optional.of(scan), CallObserver.NONE);
         stage.keepOff(request.unanswering);
         Exchange<Packed> exchange = new Exchange<>(exchanges, stage, memory);
         var page = new RelayedPage(exchange, stage, exchanges.scheduler, memory, scan.pageBytes(pageBytes));

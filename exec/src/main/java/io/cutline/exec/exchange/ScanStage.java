@@ -65,6 +65,7 @@ final class ScanStage implements Stage<Packed> {
     private final ExchangeManager.Job job;
     private final ExchangeManager.LocalWorker local;
     private final FragmentHolders fragmentHolders;
+    private final CallObserver observer;
     private final LatencyTracker latency;
     private final QueueDelays delaysBelow = new QueueDelays();
     /** What this node was asked, if it is a relay. */
@@ -90,7 +91,9 @@ final class ScanStage implements Stage<Packed> {
             ExchangeManager.Job job,
             ExchangeManager.LocalWorker local,
             FragmentHolders fragmentHolders,
-            Optional<ScanRequest> above) {
+            Optional<ScanRequest> above,
+            CallObserver observer) {
+        this.observer = observer;
         this.local = local;
         this.exchanges = exchanges;
         this.job = job;
@@ -346,6 +349,7 @@ final class ScanStage implements Stage<Packed> {
             if (above.isPresent()) {
                 delaysBelow.note(to.node(), delay, exchanges.scheduler.nanoTime());
             }
+            observer.answered(to.node(), sentNanos, tookNanos, work, page.rows().encodedSize());
             var slowest = new Traffic.Slowest(to.node(), asked.getFirst().shard(), asked.size(), tookNanos);
             return before.received(page.rows().encodedSize(), work, slowest);
         }
