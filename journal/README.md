@@ -201,6 +201,7 @@ Every entry is listed below by subject, with the earlier or more basic ones firs
 - [The whole with one replica, before the join index](the-whole-with-one-replica.md)
 - [An eighth of Harborline, with three replicas](an-eighth-with-replicas.md)
 - [The whole of Harborline, with three replicas](the-whole.md)
+- [Where the time goes](where-the-time-goes.md)
 - [`standard` got slower](standard-after-the-new-layout.md)
 
 ## Many nodes

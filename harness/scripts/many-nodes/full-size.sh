@@ -55,11 +55,20 @@ sample_space() {
   done
 }
 
+# The time, and the state of each of the node's projections.
+sample_projections() {
+  while [ -e "$work/pid" ]; do
+    curl -s -m 3 "http://localhost:$http_port/_cat/projections" | sed "s/^/$EPOCHSECONDS /" || true
+    sleep 3
+  done
+}
+
 serve() {
   local host=${hosts[$1]} pid
   publish_folder
   start "$1"
   sample_space >> "$results/space" 2> /dev/null &
+  if [ -n "$watched" ]; then sample_projections >> "$work/projections" 2> /dev/null & fi
   await "$client" created "$work/records"
   CUTLINE_TOOL_OPTS="-Xmx1g -XX:+UseParallelGC" tool fill --node "$host" --http "localhost:$http_port" \
     --sql "localhost:$sql_port" > "$results/fill" 2>&1 || true

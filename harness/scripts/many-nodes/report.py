@@ -123,8 +123,8 @@ def main() -> None:
     origin, healthy, turn = (int(cell) for cell in timed[2:5])
     samples = read_samples(client, origin, servers)
     began = samples[0]["at"]
-    loaded = next(int(event[0]) for event in events if event[1:2] == ["loaded"])
-    print("before the first request, %d s\n  %s" % (began - loaded, cpu(servers, loaded, began)))
+    for loaded in (int(event[0]) for event in events if event[1:2] == ["loaded"]):
+        print("before the first request, %d s\n  %s" % (began - loaded, cpu(servers, loaded, began)))
     if origin - began >= 1:
         print_phase("warm-up", began, origin, samples, servers)
     # A query that is planned in the last second before a fault may still be running when it comes.

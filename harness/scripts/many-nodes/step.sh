@@ -9,6 +9,8 @@
 #   faults N TIME  on the N-th server: waits for its faults in the run that begins at TIME, in seconds since 1970
 #   bench TIME     on the client: that run, and then the checks
 #   collect        on a server: leaves its CPU, its faults, its looks and the notable lines of its log in $results, for report.py
+#   window FROM TO on a server that is `watched`: as collect, and what it did between those times, for where.py
+#   restart N      on the N-th server: stops its node in good order, and starts that of this build
 #   stop           on a server: ends its node
 #   rehearse       all of those on one machine, and the report. The hosts are loopback addresses, and cores_each must be set
 #
@@ -38,6 +40,8 @@ faults=()            # in turn, of kill, pause, assembler, zone, outage (a whole
 turn=45 pause=20     # seconds from one fault to the next, and of a pause
 zone_victims=10
 looks=()             # seconds into the run at which each server saves its metrics. A look shows in the p99, so have them in the warm-up
+watched=             # if set, servers record their threads, disks, links, pauses and queries. Too dear for machines of one core
+timelines=400        # the most queries of one server that a window keeps
 cores_each=0         # in a rehearsal, each server gets so many cores, from this one on, and the client gets the rest
 first_core=0
 transport_port=9440 http_port=9240 sql_port=5440
@@ -72,7 +76,8 @@ start_node() {
     --transport-port "$transport_port" --http-port "$http_port" --sql-port "$sql_port")
   if (($1 < empty)); then options+=(--no-data); fi
   if [[ " ${fronts[*]} " != *" ${hosts[$1]} "* ]]; then options+=(--no-queries); fi
-  "$cutline" node "${options[@]}" >> "$work/node.log" 2>&1 < /dev/null &
+  local watching=(-Dorg.slf4j.simpleLogger.log.io.cutline.exec.coordinator.QueryTimeline=debug "-Xlog:safepoint:file=$work/pauses-%p:timemillis")
+  CUTLINE_JAVA_OPTS="${watched:+${watching[*]}} ${CUTLINE_JAVA_OPTS:-}" "$cutline" node "${options[@]}" >> "$work/node.log" 2>&1 < /dev/null &
   echo $! > "$work/pid"
 }
 
@@ -185,18 +190,35 @@ load() {
 }
 
 start() {
-  echo "${hosts[$1]}" > "$results/name"
+  echo "${hosts[$1]}" > "$work/name"
   if (($1 >= seeds)); then sleep $((head_start + $1 / starts_per_second)); fi
   start_node "$1"
   sample_cpu >> "$work/cpu" 2> /dev/null &
+  if [ -n "$watched" ]; then python3 "$(dirname "$0")/machine.py" "$work/pid" >> "$work/machine" 2>&1 < /dev/null & fi
+}
+
+restart() {
+  kill "$(< "$work/pid")" 2> /dev/null || true
+  while [ -e "/proc/$(< "$work/pid")/exe" ]; do sleep 0.2; done
+  start_node "$1"
 }
 
 collect() {
   touch "$work/faults" "$work/metrics"
-  cp "$work/cpu" "$work/faults" "$results"
+  cp "$work/name" "$work/cpu" "$work/faults" "$results"
   grep -m 1 'model name' /proc/cpuinfo | cut -d : -f 2 > "$results/processor"
   gzip < "$work/metrics" > "$results/metrics.gz"
-  grep -v ' is up$' "$work/node.log" | cut -c 1-240 | tail -n 4000 | gzip > "$results/log.gz"
+  grep -v ' is up$\| QueryTimeline - ' "$work/node.log" | cut -c 1-240 | tail -n 4000 | gzip > "$results/log.gz"
+}
+
+window() {
+  collect
+  echo "$1 $2" > "$results/window"
+  awk -v from="$1" -v to="$2" '$2 + 0 >= from && $2 + 0 <= to' "$work/machine" | gzip > "$results/machine.gz"
+  awk -F '[][]' -v from="$1" -v to="$2" '$2 / 1000 >= from && $2 / 1000 <= to && sub(/.*Total: /, "") { printf "%.0f\n", $0 / 1000 }' \
+    "$work"/pauses-* > "$results/pauses"
+  awk -v from="$(date -d "@$1" +%FT%T)" -v to="$(date -d "@$2" +%FT%T)" '$1 >= from && $1 < to && / QueryTimeline - /' "$work/node.log" |
+    shuf -n "$timelines" | gzip > "$results/timelines.gz"
 }
 
 timed_run() {
@@ -246,6 +268,8 @@ case $1 in
   faults) suffer_faults "$2" "$3" ;;
   bench) timed_run "$2" ;;
   collect) collect ;;
+  window) window "$2" "$3" ;;
+  restart) restart "$2" ;;
   stop) stop_node ;;
   rehearse) rehearse ;;
   serve) serve "$2" ;;

@@ -70,7 +70,8 @@ final class QueryRun implements Execution, OutputBuffer.Owner, IdleHolder {
             Scans.Reader reader) {
         this.coordinator = coordinator;
         startNanos = coordinator.host().scheduler().nanoTime();
-        control = new QueryControl(this::patienceMillis, QueryTimeline.ifWanted(coordinator.host().scheduler()::nanoTime));
+        control = new QueryControl(
+                this::patienceMillis, QueryTimeline.ifWanted(coordinator.host().scheduler()::nanoTime));
         outputMemory = coordinator.accounts().get();
         Spool spool = new Spool(
                 coordinator.spillFolder().forQuery(coordinator.settings().spill()));

@@ -70,8 +70,8 @@ final class QueryTimeline {
 
     synchronized String line(List<Type> columns, long cpuNanos) {
         String types = columns.stream().map(Type::name).collect(Collectors.joining("/"));
-        return "columns=" + types + " admitted=" + admittedMicros + " planned=" + plannedMicros
-                + " ended=" + microsAt(clock.getAsLong()) + " cpu=" + micros(cpuNanos) + " calls=" + callCount + calls;
+        return "columns=" + types + " admitted=" + admittedMicros + " planned=" + plannedMicros + " ended="
+                + microsAt(clock.getAsLong()) + " cpu=" + micros(cpuNanos) + " calls=" + callCount + calls;
     }
 
     private long microsAt(long nanos) {
