@@ -45,7 +45,7 @@ class Totals:
 def command_and_seconds(folder: pathlib.Path) -> tuple[str, float]:
     name, _, rest = (folder / "stat").read_text().partition("(")[2].rpartition(")")
     cells = rest.split()
-    return re.sub(r"\d+", "", name), (int(cells[11]) + int(cells[12])) / TICKS_PER_SECOND
+    return re.sub(r"(?<=@group).*|\d+", "", name), (int(cells[11]) + int(cells[12])) / TICKS_PER_SECOND
 
 
 def disks() -> dict[str, int]:
