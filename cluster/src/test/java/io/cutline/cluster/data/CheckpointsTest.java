@@ -45,7 +45,10 @@ class CheckpointsTest {
 
     private final Group first = new Group();
     private final Group second = new Group();
-    private final CpuScheduler cpu = new CpuScheduler(2);
+
+    /** On a clock that runs, background work gets ten slices a second however full the node is. */
+    private final CpuScheduler cpu = new CpuScheduler(2, () -> 0);
+
     private final AtomicLong clock = new AtomicLong();
     private final CompletableFuture<Void> queries = new CompletableFuture<>();
     private final Checkpoints checkpoints = new Checkpoints(() -> List.of(first, second), cpu, clock::get);

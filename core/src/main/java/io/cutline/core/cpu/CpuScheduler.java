@@ -13,6 +13,7 @@ import java.util.concurrent.locks.Lock;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -31,11 +32,18 @@ public final class CpuScheduler {
     private static final long CALL_HELPERS_EVERY_NANOS = 1_000_000;
 
     private final int cores;
+    private final LongSupplier nanoTime;
     private final RunQueue<Runner> queue;
 
     public CpuScheduler(int cores) {
+        this(cores, System::nanoTime);
+    }
+
+    /** @param nanoTime by which tasks are charged, and background work gets its turns on a full node. Slices go by the real clock */
+    public CpuScheduler(int cores, LongSupplier nanoTime) {
         this.cores = cores;
-        queue = new RunQueue<>(cores, System.nanoTime());
+        this.nanoTime = nanoTime;
+        queue = new RunQueue<>(cores, nanoTime.getAsLong());
     }
 
     /**
@@ -245,14 +253,14 @@ public final class CpuScheduler {
     }
 
     public synchronized QueueDelay delay(Team team) {
-        return queue.delay(team, System.nanoTime());
+        return queue.delay(team, nanoTime.getAsLong());
     }
 
     /** Says whether the runner was given a core at once. Others who get one are woken. */
     private boolean change(Runner runner, boolean release, boolean claim) {
         List<Runner> granted = new ArrayList<>(2);
         synchronized (this) {
-            long nowNanos = System.nanoTime();
+            long nowNanos = nanoTime.getAsLong();
             if (release) {
                 queue.release(runner.claim, nowNanos);
             }

@@ -32,9 +32,12 @@ class MergesGiveWayTest {
     private static final int SEGMENTS = 4;
     private static final int DOCUMENTS_EACH = 1000;
 
-    private final CpuScheduler cpu = new CpuScheduler(1);
-    private final CompletableFuture<Void> query = new CompletableFuture<>();
     private final AtomicLong clock = new AtomicLong();
+
+    /** On a clock that runs, background work gets ten slices a second, and one of them may finish the merge. */
+    private final CpuScheduler cpu = new CpuScheduler(1, () -> 0);
+
+    private final CompletableFuture<Void> query = new CompletableFuture<>();
     private final Background background = new BackgroundThreads(cpu, clock::get);
     private final LuceneShardStore store =
             TestStores.create(OneShard.ROOMY, clock::get, background, LuceneShardStore::map);
