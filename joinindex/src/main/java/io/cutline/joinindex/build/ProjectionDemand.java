@@ -15,7 +15,6 @@ import io.cutline.shard.part.LiveShard;
 import io.cutline.shard.part.PartsReader;
 import java.time.Duration;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -23,6 +22,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
@@ -332,7 +332,7 @@ final class ProjectionDemand {
     }
 
     private void force(List<ShardReader> readers) {
-        Map<LiveShard, Long> seqNos = new HashMap<>();
+        Map<LiveShard, Long> seqNos = new ConcurrentHashMap<>();
         readers.forEach(reader -> seqNos.put(((PartsReader) reader).source(), reader.seqNo()));
         // Scans that wait for a build give up their cores, or they would stop every other query on the node.
         CpuScheduler.lock(working);
@@ -340,8 +340,7 @@ final class ProjectionDemand {
             // It holds a lock that other scans take, so it must keep its core.
             CpuScheduler.keepingCore(() -> Effort.unstoppable(() -> alone(() -> {
                 if (!keeper.isResting()) {
-                    boolean builds = keeper.lacksRows(workshop.shardsOf(index, key));
-                    work(builds, shard -> seqNos.computeIfAbsent(shard, Projection::laggingSeqNo), 1);
+                    workForScans(shard -> seqNos.computeIfAbsent(shard, Projection::laggingSeqNo));
                 }
                 if (isOneIn(SCANS_PER_MERGE)) {
                     keeper.attempt(ProjectionMaintainer.Step.TIDY, () -> keeper.mergeAtRandom(readers));
@@ -349,6 +348,23 @@ final class ProjectionDemand {
             })));
         } finally {
             working.unlock();
+        }
+    }
+
+    /**
+     * Every scan by this key stands still meanwhile, so a long build has several threads. They are its own: on the scan's, it would
+     * keep a core from all other queries, and make that one query heavy for the rest of its life.
+     */
+    private void workForScans(ToLongFunction<LiveShard> start) {
+        List<LiveShard> shards = workshop.shardsOf(index, key);
+        boolean builds = keeper.lacksRows(shards);
+        int threads = Math.clamp(Workshop.rowsOf(shards) / ROWS_PER_SCAN, 1, MOST_THREADS);
+        if (builds && threads > 1) {
+            CpuScheduler.await(CompletableFuture.runAsync(
+                    () -> work(true, start, threads),
+                    Thread.ofPlatform().name("projection-build").daemon()::start));
+        } else {
+            work(builds, start, 1);
         }
     }
 

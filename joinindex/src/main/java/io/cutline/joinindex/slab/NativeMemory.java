@@ -5,11 +5,15 @@ import io.cutline.shard.join.NoRoomException;
 import io.cutline.shard.memory.HugePages;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Memory outside the heap that is charged to a pool, and freed all together once its maker and all who {@linkplain #tryRetain
- * retained} it have closed it. It does not wait for the collector, which has no reason to run for it. A read after that throws.
+ * retained} it have closed it. It does not wait for the collector, which has no reason to run for it. A read of freed memory throws.
  * Thread-safe.
  */
 final class NativeMemory implements AutoCloseable {
@@ -19,6 +23,21 @@ final class NativeMemory implements AutoCloseable {
     private static final int STRETCH_FACTOR = 8;
 
     private static final long MOST_SPARE_BYTES = 256 << 20;
+
+    private static final int MOST_AWAITING_CLOSE = 16;
+
+    /**
+     * Closing an arena waits until every running thread has been interrupted, which on full cores takes longer than filling a small
+     * one. So those are closed aside, and a few of them outlive their charge.
+     */
+    private static final Executor CLOSER = new ThreadPoolExecutor(
+            1,
+            1,
+            0,
+            TimeUnit.SECONDS,
+            new ArrayBlockingQueue<>(MOST_AWAITING_CLOSE),
+            Thread.ofPlatform().name("arena-closer").daemon().factory(),
+            new ThreadPoolExecutor.CallerRunsPolicy());
 
     private final ChildPool pool;
     private final long expectedBytes;
@@ -87,7 +106,9 @@ final class NativeMemory implements AutoCloseable {
     }
 
     private synchronized void free() {
-        if (arena != null) {
+        if (arena != null && bytes < HugePages.PAGE_BYTES) {
+            CLOSER.execute(arena::close);
+        } else if (arena != null) {
             arena.close();
         }
         pool.release(bytes);
