@@ -51,13 +51,16 @@ final class SortedRuns implements AutoCloseable {
     void mergeInto(Sink sink) {
         long widest = runs.stream().mapToLong(SpillRun::largestBlockBytes).max().orElse(0);
         int atOnce = Math.clamp(MOST_MERGED_BYTES / Math.max(1, widest), 2, MOST_MERGED.value());
+        int columns = step.types().size();
+        int batchRows = Batch.targetRows(columns);
         while (runs.size() > atOnce) {
-            merge(atOnce, newRun());
+            // Each block costs three calls to the system in each pass, so these do not go by the size of operators' batches.
+            merge(atOnce, Math.clamp(blockBytes / Long.BYTES / columns, batchRows, Batch.TARGET_ROWS), newRun());
         }
-        merge(runs.size(), sink);
+        merge(runs.size(), batchRows, sink);
     }
 
-    private void merge(int count, Sink sink) {
+    private void merge(int count, int batchRows, Sink sink) {
         PriorityQueue<Head> heads = new PriorityQueue<>((a, b) -> order.compare(a.rows, a.row, b.rows, b.row));
         try (Memory memory = context.memory().part()) {
             memory.set(runs.stream()
@@ -73,8 +76,7 @@ final class SortedRuns implements AutoCloseable {
             boolean wanted = true;
             while (wanted && left > 0 && !heads.isEmpty()) {
                 context.checkpoint().run();
-                Batch rows = take(heads, (int)
-                        Math.min(left, Batch.targetRows(step.types().size())));
+                Batch rows = take(heads, (int) Math.min(left, batchRows));
                 left -= rows.rows();
                 wanted = sink.accept(rows);
             }
