@@ -54,7 +54,8 @@ final class SortedRuns implements AutoCloseable {
         int columns = step.types().size();
         int batchRows = Batch.targetRows(columns);
         while (runs.size() > atOnce) {
-            // Each block costs three calls to the system in each pass, so these do not go by the size of operators' batches.
+            // Each block costs three calls to the system in each pass, so these do not go by the size of operators'
+            // batches.
             merge(atOnce, Math.clamp(blockBytes / Long.BYTES / columns, batchRows, Batch.TARGET_ROWS), newRun());
         }
         merge(runs.size(), batchRows, sink);
