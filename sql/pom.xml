@@ -20,5 +20,10 @@
       <groupId>com.google.guava</groupId>
       <artifactId>guava</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.cutline</groupId>
+      <artifactId>cutline-simulation</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

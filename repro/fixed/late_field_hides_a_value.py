@@ -1,7 +1,7 @@
 """A field that is mapped after 19.99 was written must never leave that out of a sum or a join in silence (N3).
 
 The value is kept by an update, so that it lies in a row that was parsed for the field. It must be named through a join index, a restart
-and a snapshot. With `earlier` the build in $EARLIER writes the rows, maps the field and builds the join index.
+and a snapshot. With `earlier` the last release writes the rows, maps the field and builds the join index.
 """
 
 import os
@@ -11,6 +11,7 @@ import time
 
 import lib
 from lib import PORT, SCRATCH, Cluster, say
+from lib.history import built
 from lib.verdict import end, must
 
 ROOT, ROWS = f"{SCRATCH}/snapshots-{PORT}", 200_000
@@ -18,7 +19,7 @@ JOIN = "SELECT sum(p) FROM {} o JOIN shops s ON o.shop = s.shop WHERE s.size = 1
 product = lib.PRODUCT
 faults: list[str] = []
 if "earlier" in sys.argv:
-    lib.PRODUCT = os.environ["EARLIER"]
+    lib.PRODUCT = built()
 
 
 def expect(when: str, index: str, rows: list[list[int]] | None) -> None:

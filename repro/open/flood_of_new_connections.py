@@ -2,7 +2,7 @@
 needed a thread before anything on it could be refused. The nodes get two cores and the client the rest, so that what is late here is late at the node.
 An argument gives the multiple of what 32 clients get that is offered, which is otherwise 10. That is far below the capacity, since writes share log entries.
 So the rate that is served is also judged by what 768 clients get afterwards. With `full`, twice that is offered."""
-import collections, resource, sys; from lib import *; from single_writes import offer; from capacity import Served, judge; from verdict import end
+import collections, resource, sys; from lib import *; from checks.single_writes import offer; from lib.capacity import Served, judge; from lib.verdict import end
 FULL = "full" in sys.argv
 TIMES, SECONDS = float(sys.argv[1]) if sys.argv[1:] and not FULL else 10, 20
 

@@ -129,6 +129,7 @@ public final class Node implements AutoCloseable {
         engine = new QueryEngine(host, EngineSettings.fromSystem(), cluster.memory(), cluster.cpu(), meters);
         sessions =
                 new SqlService(cluster.catalog(), cuts, engine, cluster.detours(), queryThread, InstantSource.system());
+        sessions.keepCutKeys();
         warmUp = new WarmUp(
                 sessions, cluster.shardStore().joinIndices(), config.data().resolve("queries"));
     }

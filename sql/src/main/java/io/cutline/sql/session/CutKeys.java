@@ -1,157 +1,186 @@
 package io.cutline.sql.session;
 
 import com.google.common.hash.Hashing;
+import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
-import io.cutline.core.rpc.Rpc;
+import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
-import io.cutline.core.wire.Since;
 import io.cutline.core.wire.WireLevel;
-import io.cutline.metadata.MetadataView;
-import io.cutline.metadata.NodeInfo;
+import io.cutline.sql.session.CutKeyKeeper.Answer;
+import io.cutline.sql.session.CutKeyKeeper.Proposal;
+import io.cutline.sql.session.CutKeyKeeper.Question;
+import io.cutline.sql.session.CutKeyKeeper.Vote;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongSupplier;
+import java.util.concurrent.Future;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
- * Gives the statements of one key one cut, on any node. A statement proposes its node's newest cut to the key's keeper, a node that is chosen
- * by a hash. The first proposal opens a window and stands until that closes. The keeper first agrees on it with the next in line, which
- * takes over if it fails. Thread-safe. See journal/cut-keys.md.
+ * Gives the statements of one key one cut, on any node. A statement reads only a cut for which most {@link CutKeyKeeper keepers} have
+ * voted, and proposes its own where they have none. That alone makes it safe. The rest keeps the votes from being split, which would cost
+ * a wait until their window ends. Thread-safe. See journal/cut-keys.md.
  */
 public final class CutKeys {
     /** A cut can be recalled for 30 s after its last use. */
     static final Duration LONGEST_WINDOW = Duration.ofSeconds(25);
 
-    /** The pause that shows a dashboard to have loaded. */
-    private static final Duration QUIET = Duration.ofSeconds(1);
+    /** Beyond the window, by when split votes have run out and new keepers have begun. */
+    private static final Duration GIVE_UP_AFTER = Duration.ofSeconds(5);
 
-    /** How long a key that never pauses may outlast its window. */
-    private static final Duration MOST_OVERTIME = Duration.ofSeconds(10);
-
-    private static final Duration PATIENCE = Duration.ofMillis(1500);
-    private static final int KEEPERS = 3;
-    private static final int MOST_KEYS = 100_000;
-
-    /** @param deputies the keepers that come after the one that is asked */
-    @Since(9)
-    public record Proposal(long key, long cutId, long windowMillis, List<String> deputies) {}
-
-    @Since(9)
-    public record Agreed(long cutId, long openForMillis) {}
-
-    public static final Rpc<Proposal, Agreed> AGREE =
-            Rpc.of("sql.cut_key", Rpc.Lane.QUERY, Proposal.class, Agreed.class);
-
-    private record Window(long cutId, long openedNanos, long lengthNanos, long usedNanos) {
-        /** After its time it closes at a pause. The pause that it waits for shrinks, so that it tends to find the longest. */
-        boolean isOpenAt(long now) {
-            double overtime = now - openedNanos - lengthNanos;
-            double mostOvertime = Math.min(2 * lengthNanos, MOST_OVERTIME.toNanos());
-            return overtime < 0 || now - usedNanos < QUIET.toNanos() * (1 - overtime / mostOvertime);
-        }
-    }
+    private static final Duration RETRY_AFTER = Duration.ofMillis(100);
 
     private final Transport transport;
-    private final MetadataView catalog;
-    private final LongSupplier nanoTime;
+    private final Scheduler scheduler;
+    private final Supplier<List<String>> keepers;
 
-    /** The oldest first. */
-    private final SequencedMap<Long, Window> windows = new LinkedHashMap<>();
-
-    CutKeys(Transport transport, MetadataView catalog, LongSupplier nanoTime) {
+    /** @param keepers the metadata's voters. Most of them are up while there are cuts, and they seldom change */
+    CutKeys(Transport transport, Scheduler scheduler, Supplier<List<String>> keepers) {
         this.transport = transport;
-        this.catalog = catalog;
-        this.nanoTime = nanoTime;
-        transport.serve(AGREE, (_, proposal) -> decide(proposal));
+        this.scheduler = scheduler;
+        this.keepers = keepers;
+    }
+
+    /** Begins to vote, whenever this node is among the keepers. */
+    void keep() {
+        new CutKeyKeeper(transport, scheduler, keepers).start();
     }
 
     /** The id of the cut that this user's key stands for. */
     CompletableFuture<Long> agree(String user, long ofUser, Duration window, long proposedId) {
-        WireLevel.require(WireLevel.of(Proposal.class), "a cut key");
+        WireLevel.require(WireLevel.of(Question.class), "a cut key");
         long key = Hashing.murmur3_128()
                 .newHasher()
                 .putLong(ofUser)
                 .putUnencodedChars(user)
                 .hash()
                 .asLong();
-        List<String> keepers = catalog.state().nodes().values().stream()
-                .filter(node -> node.traits().coordinates() && node.up())
-                .map(NodeInfo::name)
-                .sorted(Comparator.comparingLong(node -> Hashing.murmur3_128()
-                        .newHasher()
-                        .putLong(key)
-                        .putUnencodedChars(node)
-                        .hash()
-                        .asLong()))
-                .limit(KEEPERS)
-                .toList();
-        return ask(
-                        keepers.isEmpty() ? List.of(transport.self()) : keepers,
-                        new Proposal(key, proposedId, window.toMillis(), List.of()),
-                        PATIENCE)
-                .thenApply(Agreed::cutId);
+        var attempt = new Attempt(
+                key,
+                new Vote(proposedId, window.toMillis(), 0),
+                scheduler.nanoTime() + window.plus(GIVE_UP_AFTER).toNanos(),
+                new CompletableFuture<>());
+        tryToAgree(attempt);
+        return attempt.outcome();
     }
 
-    /** Goes on to the next keeper if one fails. */
-    private CompletableFuture<Agreed> ask(List<String> keepers, Proposal proposal, Duration patience) {
-        List<String> rest = keepers.subList(1, keepers.size());
-        var request = new Proposal(
-                proposal.key(),
-                proposal.cutId(),
-                proposal.windowMillis(),
-                rest.stream().limit(1).toList());
-        return transport
-                .call(keepers.getFirst(), AGREE, request, patience)
-                .exceptionallyCompose(failure ->
-                        rest.isEmpty() ? CompletableFuture.failedFuture(failure) : ask(rest, proposal, patience));
+    private record Attempt(long key, Vote own, long deadlineNanos, CompletableFuture<Long> outcome) {}
+
+    private void tryToAgree(Attempt attempt) {
+        Poll look = new Poll(new LinkedHashMap<>());
+        keepers.get().stream()
+                .sorted()
+                .forEach(keeper -> look.answers().put(keeper, ask(keeper, attempt, Optional.empty())));
+        look.until(poll -> poll.chosen().isPresent()
+                        || poll.isMost(poll.ableToCast(attempt.own()).size()))
+                .thenCompose(_ -> look.chosen().isPresent()
+                        ? CompletableFuture.completedFuture(look)
+                        : voteToSpread(look, attempt)
+                                .thenCompose(vote -> vote.map(each -> spread(each, look, attempt))
+                                        .orElseGet(() -> CompletableFuture.completedFuture(look))))
+                .whenComplete((poll, failure) ->
+                        conclude(attempt, failure == null ? poll.chosen() : Optional.empty(), failure));
     }
 
-    CompletableFuture<Agreed> decide(Proposal proposal) {
-        Optional<Agreed> known = use(proposal.key());
-        if (known.isPresent()) {
-            return CompletableFuture.completedFuture(known.get());
+    private void conclude(Attempt attempt, Optional<Long> chosen, Throwable failure) {
+        if (chosen.isPresent()) {
+            attempt.outcome().complete(chosen.get());
+        } else if (failure != null
+                && failure.getCause() instanceof CutlineException refusal
+                && refusal.code() == ErrorCode.OVERLOADED) {
+            attempt.outcome().completeExceptionally(refusal);
+        } else if (scheduler.nanoTime() - attempt.deadlineNanos() > 0) {
+            attempt.outcome()
+                    .completeExceptionally(ErrorCode.UNAVAILABLE.error(
+                            "cutline.cut_key needs most of ", keepers.get(), " to agree on a cut, and they do not"));
+        } else if (!attempt.outcome().isDone()) {
+            scheduler.schedule(RETRY_AFTER, () -> tryToAgree(attempt));
         }
-        Agreed own = new Agreed(proposal.cutId(), 0);
-        CompletableFuture<Agreed> ofDeputy = proposal.deputies().isEmpty()
-                ? CompletableFuture.completedFuture(own)
-                : ask(proposal.deputies(), proposal, PATIENCE.dividedBy(2)).exceptionally(_ -> own);
-        return ofDeputy.thenApply(agreed -> open(proposal, agreed));
     }
 
-    private synchronized Optional<Agreed> use(long key) {
-        long now = nanoTime.getAsLong();
-        return Optional.ofNullable(windows.computeIfPresent(
-                        key,
-                        (_, window) -> window.isOpenAt(now)
-                                ? new Window(window.cutId(), window.openedNanos(), window.lengthNanos(), now)
-                                : null))
-                .map(window -> new Agreed(
-                        window.cutId(),
-                        Duration.ofNanos(now - window.openedNanos()).toMillis()));
+    /** One that has been cast, or else what one keeper makes of this statement's. Statements that race mostly ask the same one. */
+    private CompletableFuture<Optional<Vote>> voteToSpread(Poll look, Attempt attempt) {
+        Map<String, Answer> able = look.ableToCast(attempt.own());
+        Optional<Vote> cast = look.votes().stream().max(Comparator.comparingLong(Vote::cutId));
+        return able.entrySet().stream()
+                .filter(_ -> cast.isEmpty() && look.isMost(able.size()))
+                .findFirst()
+                .map(first -> propose(first.getKey(), first.getValue(), attempt.own(), attempt)
+                        .thenApply(Answer::vote))
+                .orElseGet(() -> CompletableFuture.completedFuture(cast));
     }
 
-    /** Another proposal may have opened it meanwhile. */
-    private synchronized Agreed open(Proposal proposal, Agreed agreed) {
-        return use(proposal.key()).orElseGet(() -> {
-            long now = nanoTime.getAsLong();
-            while (!windows.isEmpty() && !windows.firstEntry().getValue().isOpenAt(now)) {
-                windows.pollFirstEntry();
-            }
-            if (windows.size() >= MOST_KEYS) {
-                throw ErrorCode.OVERLOADED.error("a node keeps at most ", MOST_KEYS, " cut keys at once");
-            }
-            windows.put(
-                    proposal.key(),
-                    new Window(
-                            agreed.cutId(),
-                            now - Duration.ofMillis(agreed.openForMillis()).toNanos(),
-                            Duration.ofMillis(proposal.windowMillis()).toNanos(),
-                            now));
-            return agreed;
-        });
+    private CompletableFuture<Poll> spread(Vote vote, Poll look, Attempt attempt) {
+        Poll poll = new Poll(new LinkedHashMap<>());
+        look.answers()
+                .forEach((keeper, answer) ->
+                        poll.answers().put(keeper, answer.thenCompose(last -> propose(keeper, last, vote, attempt))));
+        return poll.until(each -> each.chosen().isPresent());
+    }
+
+    private CompletableFuture<Answer> propose(String keeper, Answer last, Vote vote, Attempt attempt) {
+        return ask(keeper, attempt, Optional.of(new Proposal(vote, last.nanos())));
+    }
+
+    private CompletableFuture<Answer> ask(String keeper, Attempt attempt, Optional<Proposal> proposal) {
+        return transport.call(keeper, CutKeyKeeper.ASK, new Question(attempt.key(), proposal), CutKeyKeeper.PATIENCE);
+    }
+
+    /** A call to each keeper. */
+    private record Poll(Map<String, CompletableFuture<Answer>> answers) {
+        /** Completes once that holds, or every call has ended. */
+        CompletableFuture<Poll> until(Predicate<Poll> enough) {
+            CompletableFuture<Poll> done = new CompletableFuture<>();
+            Runnable check = () -> {
+                if (answers.values().stream().allMatch(Future::isDone) || enough.test(this)) {
+                    done.complete(this);
+                }
+            };
+            answers.values().forEach(answer -> answer.whenComplete((_, _) -> check.run()));
+            check.run();
+            return done;
+        }
+
+        boolean isMost(long count) {
+            return count > answers.size() / 2;
+        }
+
+        Map<String, Answer> heard() {
+            Map<String, Answer> heard = new LinkedHashMap<>();
+            answers.forEach((keeper, answer) -> {
+                if (answer.state() == Future.State.SUCCESS) {
+                    heard.put(keeper, answer.resultNow());
+                }
+            });
+            return heard;
+        }
+
+        Map<String, Answer> ableToCast(Vote vote) {
+            Map<String, Answer> able = heard();
+            able.values().removeIf(answer -> answer.keeperForMillis() < vote.windowMillis());
+            return able;
+        }
+
+        List<Vote> votes() {
+            return heard().values().stream()
+                    .flatMap(answer -> answer.vote().stream())
+                    .toList();
+        }
+
+        Optional<Long> chosen() {
+            return votes().stream()
+                    .collect(Collectors.groupingBy(Vote::cutId, Collectors.counting()))
+                    .entrySet()
+                    .stream()
+                    .filter(count -> isMost(count.getValue()))
+                    .map(Map.Entry::getKey)
+                    .findAny();
+        }
     }
 }

@@ -80,9 +80,15 @@ public final class SqlService implements Sessions {
                 new RecentQueries(clock, NodeSetting.KEEP_RECENT_QUERIES.time()),
                 activity,
                 new ClusterActivity(transport, catalog, activity),
-                new CutKeys(transport, catalog, scheduler::nanoTime),
+                new CutKeys(
+                        transport, scheduler, () -> catalog.state().metadata().members()),
                 new KeptByUsers(engine.pool().child(MemoryUse.QUERIES)),
                 Caller.UNRESTRICTED);
+    }
+
+    /** For every node of a cluster, whether it takes queries or not. */
+    public void keepCutKeys() {
+        host.cutKeys().keep();
     }
 
     @Override

@@ -238,18 +238,17 @@ final class Transaction {
     private Snapshot take(List<IndexInfo> indices, long leastVersion, CancellationToken watch) {
         indices.forEach(IndexInfo::requireWhole);
         String asked = settings.get(Setting.CUT);
-        Cuts.Wanted wanted = new Cuts.Wanted(
-                indices,
-                Math.max(asked.isEmpty() ? newestCut : 0, Long.parseLong(settings.get(Setting.MIN_CUT))),
-                settings.get(Setting.FRESHNESS).equals("latest"),
-                settings.duration(Setting.MAX_STALENESS),
-                leastVersion);
+        long minCut = Long.parseLong(settings.get(Setting.MIN_CUT));
+        // A cut that was asked for, by a key too, may be older than the connection's last. One that is chosen here may
+        // not.
+        Cuts.Wanted wanted = wanted(indices, minCut, leastVersion);
+        Cuts.Wanted onwards = wanted(indices, Math.max(newestCut, minCut), leastVersion);
 
         boolean holds = isYetToHoldCut();
         OptionalLong key = held == null && asked.isEmpty() ? cutKey() : OptionalLong.empty();
         if (held == null && (!asked.isEmpty() || key.isPresent())) {
             CutLease lease = key.isPresent()
-                    ? leaseByKey(key.getAsLong(), wanted, watch)
+                    ? leaseByKey(key.getAsLong(), onwards, watch)
                     : new AskedCut(asked).lease(indices, host, watch);
             HeldCut recalled = new HeldCut(lease, 0, key.isPresent() ? "the key's cut " : "cut ", host.scheduler());
             if (AskedCut.isOfThisHistory(recalled.cut(), host.catalog().state())) {
@@ -265,7 +264,7 @@ final class Transaction {
             throw ErrorCode.ACTIVE_TRANSACTION.error(
                     "cutline.cut names cut ", asked, ", but the transaction already holds cut ", held.id());
         } else if (held == null) {
-            CutLease lease = watch.await(host.cuts().acquire(wanted));
+            CutLease lease = watch.await(host.cuts().acquire(onwards));
             newestCut = lease.cut().id();
             if (!holds) {
                 return new Snapshot(lease, indices, lease::close);
@@ -273,6 +272,11 @@ final class Transaction {
             held = new HeldCut(lease, wanted.leastId(), "the transaction's cut ", host.scheduler());
         }
         return held.read(wanted);
+    }
+
+    private Cuts.Wanted wanted(List<IndexInfo> indices, long leastId, long leastVersion) {
+        boolean latest = settings.get(Setting.FRESHNESS).equals("latest");
+        return new Cuts.Wanted(indices, leastId, latest, settings.duration(Setting.MAX_STALENESS), leastVersion);
     }
 
     void useCommentedKey(Optional<String> key) {
@@ -289,6 +293,9 @@ final class Transaction {
         return ofRole.isEmpty()
                         || settings.get(Setting.FRESHNESS).equals("latest")
                         || !settings.get(Setting.MIN_CUT).equals("0")
+                        || settings.duration(Setting.MAX_STALENESS)
+                                        .compareTo(CutKeyKeeper.lifeOf(settings.duration(Setting.CUT_WINDOW)))
+                                < 0
                 ? OptionalLong.empty()
                 : OptionalLong.of(ofRole.get().value());
     }
@@ -301,7 +308,18 @@ final class Transaction {
                             key,
                             settings.duration(Setting.CUT_WINDOW),
                             proposed.cut().id()));
-            return watch.await(host.cuts().recall(id));
+            CutLease lease = watch.await(host.cuts().recall(id));
+            long ageMillis = lease.ageMillis();
+            if (id < proposed.cut().id() && ageMillis > wanted.maxStaleness().toMillis()) {
+                lease.close();
+                throw ErrorCode.CUT_DOES_NOT_COVER.error(
+                        "the key's cut is ",
+                        ageMillis,
+                        " ms old, and cutline.max_staleness is ",
+                        wanted.maxStaleness().toMillis(),
+                        " ms");
+            }
+            return lease;
         }
     }
 

@@ -1,0 +1,142 @@
+package io.cutline.sql.session;
+
+import io.cutline.core.ErrorCode;
+import io.cutline.core.rpc.Rpc;
+import io.cutline.core.rpc.Scheduler;
+import io.cutline.core.rpc.Transport;
+import io.cutline.core.wire.Since;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * One node's vote on the cut of each key. While a window lasts, a vote never changes, so no two cuts can each have a majority. Votes are
+ * kept in memory. So a keeper that has just started, or whose fellows have changed, casts none until those that it may have missed have
+ * run out. Thread-safe.
+ */
+final class CutKeyKeeper {
+    /** How long a statement waits for a keeper. */
+    static final Duration PATIENCE = Duration.ofMillis(1500);
+
+    /** The pause that shows a dashboard to have loaded. */
+    private static final Duration QUIET = Duration.ofSeconds(1);
+
+    /** How long a key that never pauses may outlast its window. */
+    private static final Duration MOST_OVERTIME = Duration.ofSeconds(10);
+
+    /** Leaves the cut within the default {@code max_staleness}. */
+    private static final Duration LONGEST_LIFE = Duration.ofSeconds(28);
+
+    private static final Duration LOOK_EVERY = Duration.ofSeconds(1);
+    private static final int MOST_KEYS = 100_000;
+
+    @Since(9)
+    record Vote(long cutId, long windowMillis, long openForMillis) {}
+
+    /** @param answeredNanos from this keeper's last answer. It shows a proposal that has lain in a socket, and whose cut is old */
+    @Since(9)
+    record Proposal(Vote vote, long answeredNanos) {}
+
+    @Since(9)
+    record Question(long key, Optional<Proposal> proposal) {}
+
+    /** @param keeperForMillis it takes no proposal for a longer window */
+    @Since(9)
+    record Answer(Optional<Vote> vote, long keeperForMillis, long nanos) {}
+
+    static final Rpc<Question, Answer> ASK = Rpc.of("sql.cut_key", Rpc.Lane.QUERY, Question.class, Answer.class);
+
+    private record Window(long cutId, long openedNanos, Duration length, long usedNanos) {
+        long overtimeAt(long now) {
+            return now - openedNanos - length.toNanos();
+        }
+
+        /** After its time it closes at a pause. The pause that it waits for shrinks, so that it tends to find the longest. */
+        boolean isOpenAt(long now) {
+            double overtime = overtimeAt(now);
+            double mostOvertime = (double) lifeOf(length).minus(length).toNanos();
+            return overtime < 0 || now - usedNanos < QUIET.toNanos() * (1 - overtime / mostOvertime);
+        }
+
+        Window usedAt(long now) {
+            return new Window(cutId, openedNanos, length, now);
+        }
+
+        Vote voteAt(long now) {
+            return new Vote(
+                    cutId,
+                    length.toMillis(),
+                    Duration.ofNanos(now - openedNanos).toMillis());
+        }
+    }
+
+    private final Transport transport;
+    private final Scheduler scheduler;
+    private final Supplier<List<String>> keepers;
+    private final Map<Long, Window> windows = new HashMap<>();
+    private Set<String> fellows = Set.of();
+    private long fellowsSinceNanos;
+
+    CutKeyKeeper(Transport transport, Scheduler scheduler, Supplier<List<String>> keepers) {
+        this.transport = transport;
+        this.scheduler = scheduler;
+        this.keepers = keepers;
+    }
+
+    void start() {
+        transport.serve(ASK, (_, question) -> CompletableFuture.completedFuture(answer(question)));
+        scheduler.repeat(LOOK_EVERY, this::tidy);
+    }
+
+    /** The longest that a window of this length stays open. */
+    static Duration lifeOf(Duration window) {
+        return Duration.ofNanos(Math.min(
+                Math.min(3 * window.toNanos(), window.plus(MOST_OVERTIME).toNanos()), LONGEST_LIFE.toNanos()));
+    }
+
+    private synchronized void tidy() {
+        long now = scheduler.nanoTime();
+        keeperFor(now);
+        windows.values().removeIf(window -> !window.isOpenAt(now));
+    }
+
+    /** Negative on a node that is no keeper. */
+    private Duration keeperFor(long now) {
+        Set<String> present = Set.copyOf(keepers.get());
+        if (!present.equals(fellows)) {
+            fellows = present;
+            fellowsSinceNanos = now;
+        }
+        return fellows.contains(transport.self()) ? Duration.ofNanos(now - fellowsSinceNanos) : Duration.ofMillis(-1);
+    }
+
+    private synchronized Answer answer(Question question) {
+        long now = scheduler.nanoTime();
+        long keeperForMillis = keeperFor(now).toMillis();
+        Optional<Window> open = Optional.ofNullable(windows.get(question.key())).filter(each -> each.isOpenAt(now));
+        Optional<Window> window = question.proposal()
+                .filter(proposal -> now - proposal.answeredNanos() < 2 * PATIENCE.toNanos())
+                .map(Proposal::vote)
+                .filter(vote -> vote.windowMillis() <= keeperForMillis)
+                .filter(vote -> open.isEmpty()
+                        || (open.get().overtimeAt(now) >= 0 && open.get().cutId() < vote.cutId()))
+                .map(vote -> new Window(
+                        vote.cutId(),
+                        now - Duration.ofMillis(vote.openForMillis()).toNanos(),
+                        Duration.ofMillis(vote.windowMillis()),
+                        now))
+                .or(() -> open);
+        if (window.isPresent()) {
+            if (windows.size() >= MOST_KEYS && !windows.containsKey(question.key())) {
+                throw ErrorCode.OVERLOADED.error("a cluster keeps at most ", MOST_KEYS, " cut keys at once");
+            }
+            windows.put(question.key(), window.get().usedAt(now));
+        }
+        return new Answer(window.map(each -> each.voteAt(now)), keeperForMillis, now);
+    }
+}
