@@ -6,8 +6,10 @@ Superset's six panels disagreed in 12 of 12 reloads, since each has its own conn
 
 - **Not by the clock.** Rounding the time to a window needs no message, but a load that meets a boundary tears, and nodes differ on where it is.
 - **Not in the metadata.** That would put a Raft round and an fsync before a dashboard.
-- **A keeper, chosen by a hash.** A statement takes its node's newest cut and proposes it. The keeper answers with the first proposal of the window, which the statement recalls as it would a cut's id. That costs one round trip, and two for the first.
-- The keeper agrees with the next in line before it opens a window, so the loss of one node tears nothing.
+- **Not one keeper with a deputy,** as e3577a30 had it. A keeper that could not reach its deputy went on alone, so [one fault gave two cuts](bugs/520-one-key-two-cuts.md).
+- **A majority of votes.** A statement takes its node's newest cut and proposes it to the metadata's voters. Each keeps the first proposal of the window, in memory. The statement recalls the cut that most of them have, as it would a cut's id. That costs one round trip, and three for the first.
+- There are no ballots, since a vote never changes. Split votes cost a wait until the window ends. They take a race together with a fault, since racing statements go through one keeper first.
+- The keepers are the voters, and not three nodes by a hash, since such a three changes whenever a node is listed as down. So each keyed statement costs each voter a small call. That was not timed on a large cluster.
 - The window closes at a pause. The pause that it waits for shrinks from a second to nothing, so a busy key still advances. That moment can tear a load: nothing tells one load from the next. Each statement is exact all the same.
 - A role stores only its key's hash, among its limits.
 

@@ -144,6 +144,7 @@ Every page, retry and second run reads the same numbers, the same indices and th
 - 216: [A transaction from before an accepted loss cost later ones their cut](216-void-cut-hides-later-leases.md)
 - 273: [A cursor's second run listed a later catalog](273-second-run-reads-a-later-catalog.md)
 - 274: [A second run still listed later indices through `cutline.cuts`](274-second-run-reads-later-cuts.md)
+- 520: [One cut key read two cuts, or an old one](520-one-key-two-cuts.md)
 
 ## A node that may be behind asks before it describes or denies
 
@@ -192,6 +193,7 @@ A rewrite may change the cost of a query, but not its rows, its types or its err
 - [Text with a zero byte was sent as it is (N12)](n12-zero-byte-in-text.md)
 - [A prepared statement's literals moved with the session's zone](316-prepared-literals-move.md)
 - [A late field turned values into NULL (N3)](../late-fields.md#values-that-do-not-fit-n3)
+- 521: [A computed subscript of `indkey` counted from 1](521-vectors-count-from-one.md)
 
 ## A request is honoured whole, or refused
 
@@ -434,3 +436,4 @@ What is sent or stored changes only by its tags, and with a wire level.
 - [Half an hour at full load was called void](long-run-was-void.md)
 - [The check of one node's share found 149 of 200 answers different (K15)](k15-void-check-of-a-share.md)
 - [Tests that took a leader for granted](tests-under-stalls.md)
+- 522: [Seven reproductions could not start](522-reproductions-that-could-not-start.md)

@@ -178,3 +178,10 @@ SELECT cardinality('{}'::regtype[]), cardinality(ARRAY[]::regclass[]), ('{public
 error SELECT cardinality('{int,absent}'::regtype[])
 error SELECT cardinality('{sales,absent}'::regclass[])
 SELECT proargtypes[0]::int, pronargs FROM pg_proc WHERE proname = 'array_recv'
+SELECT n, proargtypes[n]::int, proargtypes[n - 1]::int, (proargtypes::oid[])[n]::int FROM pg_proc, generate_series(-1, 4) AS n WHERE proname = 'array_recv'
+SELECT array_lower(v, 1), array_upper(v, 1), array_length(v, 1), array_position(v, 26::oid), v[0]::int, cardinality(v[:1]), cardinality(v[1:]), (v[1:2])[1]::int FROM (SELECT proargtypes AS v FROM pg_proc WHERE proname = 'array_recv') AS p
+WITH p AS (SELECT proargtypes AS v, generate_subscripts(proargtypes, 1) AS i FROM pg_proc WHERE proname = 'array_recv') SELECT i, v[i]::int FROM p
+SELECT i, proargtypes[i]::int FROM pg_proc, generate_subscripts(proargtypes, 1) AS i WHERE proname = 'array_recv'
+SELECT (information_schema._pg_expandarray(proargtypes)).n, (proargtypes::regtype[])[pronargs - 1]::text FROM pg_proc WHERE proname = 'array_recv'
+unsupported SELECT (coalesce(proallargtypes, proargtypes))[1]::int FROM pg_proc WHERE proname = 'array_recv'
+unsupported SELECT (proargtypes || proargtypes)[1]::int FROM pg_proc WHERE proname = 'array_recv'

@@ -43,6 +43,9 @@ final class CallBinder {
     private static final Set<String> MOVE_ELEMENTS =
             Set.of("array_agg", "unnest", "array_append", "array_prepend", "array_cat", "array_remove");
 
+    private static final Set<String> TELL_PLACES =
+            Set.of("array_lower", "array_upper", "array_position", "generate_subscripts");
+
     /** These give a plain oid for an oid or an object. */
     private static final Set<String> KEEP_AN_OID = Set.of("min", "max", "nullif");
 
@@ -108,7 +111,8 @@ final class CallBinder {
         } else if (call.withinGroup()) {
             return operands.objectOf(call.order().getFirst().term()).inArray();
         } else if (MOVE_ELEMENTS.contains(name)) {
-            return operands.objectAmong(call.args()).inArray();
+            ObjectType moved = operands.objectAmong(call.args());
+            return moved.mayCountFromZero() && !name.equals("unnest") ? moved.extended() : moved.inArray();
         } else if (KEEP_AN_OID.contains(name)) {
             return operands.objectAmong(call.args()).isOid() ? ObjectType.OID : ObjectType.NONE;
         } else if (name.equals("pg_typeof")) {
@@ -120,6 +124,10 @@ final class CallBinder {
     private Expr scalar(Term.Call call) {
         List<Expr> args = arguments(call.name(), call.args());
         Expr value = scalar(call, args);
+        if (TELL_PLACES.contains(call.name())
+                && operands.boundsOf(call.args().getFirst()).countsFromZero()) {
+            return fromZero(call.name(), args, value);
+        }
         if (args.stream().noneMatch(arg -> arg.type().isArray())) {
             requireOidsTaken(call);
         }
@@ -130,6 +138,18 @@ final class CallBinder {
         return call.name().equals("pg_typeof")
                 ? typeOf(args.getFirst(), operands.typeName(call.args().getFirst(), args.getFirst()))
                 : value;
+    }
+
+    /** @param fromOne what the function gives for an array that counts from 1 */
+    private Expr fromZero(String function, List<Expr> args, Expr fromOne) {
+        if (args.size() > 2) {
+            throw ErrorCode.UNSUPPORTED.error(
+                    "a third argument of ", function, " is not supported for a vector, such as indkey");
+        } else if (function.equals("generate_subscripts")) {
+            Expr last = fromZero("array_upper", args, typing.function("array_upper", args));
+            return typing.function("generate_series", List.of(Typing.number("0"), last));
+        }
+        return typing.operator("-", fromOne, Typing.number("1"));
     }
 
     private List<Expr> arguments(String function, List<Term> args) {

@@ -34,6 +34,8 @@ import java.util.stream.Stream;
 
 /** Binds one statement's uses of the system catalog: its tables, its functions, and casts such as {@code regclass}. */
 final class CatalogBinder {
+    private static final Set<String> VECTORS = Set.of("indkey", "indclass", "indoption", "indcollation", "proargtypes");
+
     static final Set<String> VIEW_SCHEMAS = Set.of("pg_catalog", "information_schema");
     /** How the catalog's own functions fail. */
     private static final Map<String, Function<Object, CutlineException>> FAILURES = Map.of(
@@ -43,6 +45,7 @@ final class CatalogBinder {
     private record Use(String function, List<Expr> args) {}
 
     private final Binder binder;
+    private boolean hasGivenVector;
     private final Function<String, Optional<BaseTables.Table>> source;
 
     /** Each is read once, so that all its uses agree. */
@@ -121,11 +124,25 @@ final class CatalogBinder {
                 Lists.concat(Lists.map(relation.attributes(), Relation.Attribute::name), List.copyOf(given.keySet())),
                 values,
                 IntStream.range(0, values.size())
-                        .mapToObj(i -> i < relation.attributes().size()
-                                        && relation.attributes().get(i).isFunction()
-                                ? ObjectType.REGPROC
-                                : values.get(i).type() == Type.OID ? ObjectType.OID : ObjectType.NONE)
+                        .mapToObj(i ->
+                                objectOf(relation.attributes().stream().skip(i).findFirst(), values.get(i)))
                         .toList());
+    }
+
+    private ObjectType objectOf(Optional<Relation.Attribute> column, Expr value) {
+        if (column.filter(Relation.Attribute::isFunction).isPresent()) {
+            return ObjectType.REGPROC;
+        } else if (column.map(Relation.Attribute::name)
+                .filter(VECTORS::contains)
+                .isPresent()) {
+            hasGivenVector = true;
+            return ObjectType.VECTOR;
+        }
+        return value.type() == Type.OID ? ObjectType.OID : ObjectType.NONE;
+    }
+
+    boolean hasGivenVector() {
+        return hasGivenVector;
     }
 
     private static Expr absent(Relation.Attribute column) {

@@ -19,7 +19,11 @@ enum ObjectType {
     REGROLE,
     REGPROC,
     /** A number that is an object in some rows only. Which type wins depends on types that are not told apart here. */
-    MIXED;
+    MIXED,
+    /** One of the catalog's vectors, such as {@code indkey}. Its places count from 0, where the engine's arrays count from 1. */
+    VECTOR,
+    /** An array that was made of a vector, and may count from either. Its places are refused. */
+    MAYBE_VECTOR;
 
     /** What a cast to this type gives. */
     static ObjectType named(String type) {
@@ -36,13 +40,35 @@ enum ObjectType {
 
     /** Of a choice among values, none of which is a bare literal. */
     static ObjectType common(Stream<ObjectType> types) {
-        return types.reduce((a, b) -> a == b ? a : a.isObject() || b.isObject() ? MIXED : OID)
+        return types.reduce((a, b) -> a == b
+                        ? a
+                        : a.mayCountFromZero() || b.mayCountFromZero()
+                                ? MAYBE_VECTOR
+                                : a.isObject() || b.isObject() ? MIXED : OID)
                 .orElse(NONE);
     }
 
     /** Of an array of these. One of plain oids is like any other. */
     ObjectType inArray() {
-        return this == OID ? NONE : this;
+        return this == OID || mayCountFromZero() ? NONE : this;
+    }
+
+    /** Of an array that keeps the first place of this one, unless that is empty or NULL. */
+    ObjectType extended() {
+        return mayCountFromZero() ? MAYBE_VECTOR : NONE;
+    }
+
+    boolean mayCountFromZero() {
+        return this == VECTOR || this == MAYBE_VECTOR;
+    }
+
+    /** Whether the places of this array count from 0. */
+    boolean countsFromZero() {
+        if (this == MAYBE_VECTOR) {
+            throw ErrorCode.UNSUPPORTED.error(
+                    "places in an array that is made of a vector, such as indkey, are not supported");
+        }
+        return this == VECTOR;
     }
 
     boolean isObject() {
@@ -50,7 +76,7 @@ enum ObjectType {
     }
 
     boolean isOid() {
-        return this != NONE;
+        return this != NONE && !mayCountFromZero();
     }
 
     String sqlName() {

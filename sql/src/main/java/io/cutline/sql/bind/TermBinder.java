@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Binds the expressions of one scope. */
 final class TermBinder {
@@ -87,7 +88,12 @@ final class TermBinder {
     /** The term must have been bound. */
     ObjectType objectOf(Term term) {
         return switch (term) {
-            case Term.Cast cast -> ObjectType.named(cast.type());
+            case Term.Cast cast when ObjectType.named(cast.type()).isOid() -> ObjectType.named(cast.type());
+            case Term.Cast cast when cast.type().startsWith("_") -> boundsOf(cast.operand());
+            case Term.Infix joined
+            when joined.symbol().equals("||") ->
+                ObjectType.common(Stream.of(joined.left(), joined.right()).map(this::boundsOf))
+                        .extended();
             case Term.Name name -> scope.column(name).object();
             case Term.Parameter parameter when parameter.declared() == Declared.OID -> ObjectType.OID;
             case Term.Scalar scalar -> subquery(scalar.query()).objects().getFirst();
@@ -96,9 +102,20 @@ final class TermBinder {
             case Term.Array array -> objectAmong(array.items()).inArray();
             case Term.ArrayOfRows array ->
                 subquery(array.query()).objects().getFirst().inArray();
-            case Term.Subscript subscript -> objectOf(subscript.array());
+            case Term.Subscript subscript -> objectOf(subscript.array()).inArray();
             default -> ObjectType.NONE;
         };
+    }
+
+    /** Whether it is a vector. A cast to another array keeps that. */
+    ObjectType boundsOf(Term array) {
+        if (!binder.catalog().hasGivenVector()) {
+            return ObjectType.NONE;
+        }
+        ObjectType object = array instanceof Term.Cast cast && cast.type().startsWith("_")
+                ? boundsOf(cast.operand())
+                : objectOf(array);
+        return object.mayCountFromZero() ? object : ObjectType.NONE;
     }
 
     ObjectType objectAmong(List<Term> choices) {
@@ -419,16 +436,11 @@ final class TermBinder {
         return order;
     }
 
-    /** The catalog's vectors start at 0 in PostgreSQL. A place that is computed most often comes from the array's own bounds. */
+    /** As the engine counts. The greatest integer stands for the end of a slice. */
     private Expr placeIn(Term array, Expr place) {
-        boolean isVector = array instanceof Term.Name name
-                && name.parts().getLast().matches("ind(key|class|option|collation)|proargtypes")
-                && scope.outwards()
-                        .flatMap(level -> level.names().fields().stream())
-                        .anyMatch(field -> field.name().matches("indexrelid|pronamespace"));
-        return isVector && (place instanceof Expr.Literal || place instanceof Expr.Param)
-                ? typing.operator("+", place, Typing.number("1"))
-                : place;
+        boolean isEnd = place instanceof Expr.Literal literal
+                && Long.valueOf(Integer.MAX_VALUE).equals(literal.value());
+        return boundsOf(array).countsFromZero() && !isEnd ? typing.operator("+", place, Typing.number("1")) : place;
     }
 
     /** The operators of {@code pg_trgm}. */

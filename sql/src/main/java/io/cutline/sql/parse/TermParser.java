@@ -185,7 +185,7 @@ final class TermParser {
     }
 
     private Term subscript(Term array, int at) {
-        List<Term> places = new ArrayList<>(List.of(tokens.sees(":") ? new Term.Numeral("1", at) : term()));
+        List<Term> places = new ArrayList<>(List.of(tokens.sees(":") ? new Term.Numeral("0", at) : term()));
         if (tokens.accept(":")) {
             places.add(tokens.sees("]") ? new Term.Numeral(String.valueOf(Integer.MAX_VALUE), at) : term());
         }
