@@ -576,7 +576,11 @@ public final class ColumnCache {
             } else if (dictionary != null
                     && 2 * (rows + field.keysLearntSince(lastSweep)) + SMALL_DICTIONARY < dictionary.size()) {
                 replaceDictionary(field, cached);
-            } else if ((crowded && projectedRows > 0) || field.wasServedSince(lastSweep)) {
+            } else if (field.wasEverServed()) {
+                // Only what lies unused while queries come is not needed. In a pause, all of it does.
+                field.takeServedStretch(TICKS_BETWEEN_SWEEPS / 2)
+                        .ifPresent(since -> cached.forEach(column -> column.shedUnusedSince(Math.min(since, lastSweep))));
+            } else if (crowded && projectedRows > 0) {
                 cached.forEach(column -> column.shedUnusedSince(lastSweep));
             }
         });

@@ -1,6 +1,7 @@
 package io.cutline.shard.column;
 
 import io.cutline.core.data.Column;
+import java.util.OptionalLong;
 import java.util.function.Function;
 
 /** One column of one index, across all of a node's shards. */
@@ -17,6 +18,11 @@ public final class SharedField {
     private volatile long projectedAtTick;
     private volatile long projectedRows;
     private volatile long servedAtTick = -1;
+
+    /** In how many ticks it was served since {@link #countedSinceTick}. Both are guarded by this. */
+    private int servedTicks;
+
+    private long countedSinceTick;
     private volatile long learntAtTick = -1;
     private volatile long learntKeys;
 
@@ -115,12 +121,28 @@ public final class SharedField {
     /** Says that a large projection has given a scan this field. Its arrays are then too large to keep only to fall back on. */
     public void servedAt(long tick) {
         if (servedAtTick != tick) {
-            servedAtTick = tick;
+            countServed(tick);
         }
     }
 
-    boolean wasServedSince(long tick) {
-        return servedAtTick >= tick;
+    private synchronized void countServed(long tick) {
+        if (servedAtTick < tick) {
+            servedAtTick = tick;
+            countedSinceTick = servedTicks++ == 0 ? tick : countedSinceTick;
+        }
+    }
+
+    boolean wasEverServed() {
+        return servedAtTick >= 0;
+    }
+
+    /** The first of the ticks in which it was served, once they are so many. The count then starts again. */
+    synchronized OptionalLong takeServedStretch(int leastTicks) {
+        if (servedTicks < leastTicks) {
+            return OptionalLong.empty();
+        }
+        servedTicks = 0;
+        return OptionalLong.of(countedSinceTick);
     }
 
     /** 0 if no projection has held it since that tick. */
