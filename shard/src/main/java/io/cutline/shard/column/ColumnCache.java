@@ -84,6 +84,11 @@ public final class ColumnCache {
     /** Dictionaries grow a word at a time, and the pool is told in {@link #trimFrom}, under {@link #trimming}. */
     private long recordedDictionaryBytes;
 
+    /** When moving columns off the heap last left it above its allowance, and at what size. Under {@link #trimming}. */
+    private long stuckAtTick = -1;
+
+    private long stuckAtBytes;
+
     /** Whether columns have ever outgrown {@link #SPARE_SHARE}. For the thread that sweeps. */
     private boolean crowded;
 
@@ -466,8 +471,10 @@ public final class ColumnCache {
             long dictionaryBytes = dictionaryBytes();
             heap.record(dictionaryBytes - recordedDictionaryBytes);
             recordedDictionaryBytes = dictionaryBytes;
-            if (bytes() > mostBytes && columnBytes.get() > keptBytes() / 2) {
+            if (bytes() > mostBytes && columnBytes.get() > keptBytes() / 2 && !isStuck()) {
                 shrinkTo(mostBytes - allowance / 16, column -> column.moveOffHeap(offHeapCache));
+                stuckAtTick = hasLargeJoinIndex && bytes() > allowance ? tick() : -1;
+                stuckAtBytes = bytes();
             }
             if (bytes() > allowance && !areColumnsFew()) {
                 evictTo(allowance - allowance / 16);
@@ -476,6 +483,11 @@ public final class ColumnCache {
             trimming.unlock();
         }
         heap.makeRoom(0);
+    }
+
+    /** A large join index can hold it above its allowance for good. To sort all columns for each small build would then move none. */
+    private boolean isStuck() {
+        return stuckAtTick == tick() && bytes() < stuckAtBytes + budgetBytes / 64;
     }
 
     private void evictTo(long goalBytes) {
@@ -579,7 +591,8 @@ public final class ColumnCache {
             } else if (field.wasEverServed()) {
                 // Only what lies unused while queries come is not needed. In a pause, all of it does.
                 field.takeServedStretch(TICKS_BETWEEN_SWEEPS / 2)
-                        .ifPresent(since -> cached.forEach(column -> column.shedUnusedSince(Math.min(since, lastSweep))));
+                        .ifPresent(
+                                since -> cached.forEach(column -> column.shedUnusedSince(Math.min(since, lastSweep))));
             } else if (crowded && projectedRows > 0) {
                 cached.forEach(column -> column.shedUnusedSince(lastSweep));
             }
