@@ -3,6 +3,7 @@
     rows      every type of field through scans and joins: as text, binary, COPY and JSON, under several settings
     changes   statements that have run often, after a change of their values, zone, mapping, alias, view or index
     totals    sums that overflow or are inexact, through each shape of join, often enough for aids to be built
+    groups    many rows in few groups, distinct counts and percentiles, beside rewrites and deletes
     growth    statements that were brief, and then are huge, slow or fail
 
 Further arguments are flags for this build's nodes."""
@@ -281,6 +282,45 @@ def totals() -> None:
         write("d", range(turn, 400, 30), 20 + turn)
 
 
+def groups() -> None:
+    lot = random.Random(3)
+    keys = """f.kw; f.bo; f.sh; f.it; f.lg; f.k; f.sc; f.dt; f.n % 5 - 2; f.n / 9000; date_trunc('month', f.dt); f.ip
+        ; extract(year FROM f.dt)::int; coalesce(f.kw, 'none'); f.sh IS NULL; f.late; CASE WHEN f.bo THEN f.sh END"""
+    calls = """count(*); count(*); sum(f.n); sum(f.it); sum(f.lg); sum(f.sc); avg(f.sh); count(f.kw); min(f.lg); max(f.it); max(f.db)
+        ; min(f.sc); max(f.fl); count(DISTINCT f.n); count(DISTINCT f.lg); count(DISTINCT f.sh); count(DISTINCT f.it); sum(f.late)
+        ; count(DISTINCT (f.n - 9000) * 4099); count(DISTINCT f.k); count(DISTINCT f.n) FILTER (WHERE f.bo); sum(DISTINCT f.sh)
+        ; percentile_disc(0.3) WITHIN GROUP (ORDER BY f.n); percentile_cont(0.5) WITHIN GROUP (ORDER BY f.n); count(f.late)"""
+    filters = """true; true; f.n > 99; f.n BETWEEN 64 AND 29000; f.it IS NOT NULL; f.lg IS NULL; f.n <> 70; f.dt >= '1970-01-01'
+        ; f.sh IN (0, 32767); f.lg > -5; f.kw IS NOT NULL AND f.n < 39999; f.n < 0; f.n < 300; f.sc >= 0; f.late IS NULL; f.kw = 'a'"""
+    sources = ["FROM f"] * 4 + [JOIN, f"{JOIN} AND d.bo", "FROM f LEFT JOIN d ON f.k = d.k AND d.sh = 0"]
+    sources += ["FROM f RIGHT JOIN d ON f.k = d.k AND f.n < 900"]
+
+    def some(choices: str, most: int) -> str:
+        return ", ".join(dict.fromkeys(each.strip() for each in lot.sample(choices.split(";"), lot.randint(1, most))))
+
+    def draw() -> str:
+        source = lot.choice(sources)
+        by = some(keys + "; d.kw; d.bo; d.sh" * 3 * ("JOIN" in source), 2)
+        of_d = "; count(DISTINCT d.n); count(DISTINCT d.k); count(DISTINCT d.it)" * 3 * ("JOIN" in source)
+        rest = f"{some(calls + of_d, 3)} {source} WHERE {some(filters, 1)}"
+        grouped = [f"SELECT {by}, {rest} GROUP BY {form}" for form in (by, by, by, f"ROLLUP ({by})")]
+        return lot.choice([f"SELECT {rest}", *grouped])
+
+    for start in range(2000, 40_000, 9500):
+        write("f", range(start, start + 9500), start)
+    queries = [draw() for _ in range(250)]
+    for turn in range(5):
+        on_both("PUT", "/f/_mapping", {"properties": {"late": {"type": "long"}}})
+        in_all_sessions(f"SET {SETTINGS[turn % 3]}")
+        for query in queries:
+            compare(query.replace("(ORDER BY", "(BY"), lambda _, session: session.simple(query), lot.randrange(3))
+        write("f", range(turn, 41_000, 37), 10 + turn)
+        write("d", range(turn, 400, 30), 20 + turn)
+        on_both("POST", "/f/_delete_by_query?refresh", {"query": {"term": {"k": str(turn)}}})
+        on_both("POST", "/_refresh")
+        queries[turn::3] = [draw() for _ in queries[turn::3]]
+
+
 def growth() -> None:
     wide = f"SELECT f.n, d.n, repeat(f.k, $2::int) {JOIN} WHERE f.n < $1"
     failing = f"SELECT f.n, 100 / (f.n - $2::int) {JOIN} WHERE f.n < $1"
@@ -317,6 +357,6 @@ with Cluster(3, "600m", f"-ea {QUICK} {' '.join(sys.argv[2:])}") as new:
         sessions = [Session(old, 0), *(Session(new, node) for node in range(3))]
         make("f", 2000, 1)
         make("d", 400, 2)
-        {"rows": rows, "changes": changes, "totals": totals, "growth": growth}[sys.argv[1]]()
+        {"rows": rows, "changes": changes, "totals": totals, "groups": groups, "growth": growth}[sys.argv[1]]()
 say(compared, "answers were compared")
 end(*((f"BUG: {len(differences)} answers differ", 1) if differences else ("ok", 0)))
