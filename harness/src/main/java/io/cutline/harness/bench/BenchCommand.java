@@ -5,6 +5,7 @@ import io.cutline.harness.history.Totals;
 import io.cutline.harness.load.IdleCursors;
 import io.cutline.harness.load.Loader;
 import io.cutline.harness.local.Processes;
+import io.cutline.harness.peers.RaceCommand;
 import io.cutline.harness.report.Recording;
 import io.cutline.harness.report.Setup;
 import io.cutline.harness.workload.Dataset;
@@ -42,7 +43,8 @@ import picocli.CommandLine.Spec;
             DashboardsCommand.OfRides.class,
             DashboardsCommand.OfHelpdesk.class,
             BankCommand.class,
-            CompareCommand.class
+            CompareCommand.class,
+            RaceCommand.class
         },
         description = "Runs the Harborline workload and checks its answers. See docs/internals/benchmark.md.")
 public final class BenchCommand implements Callable<Integer> {
