@@ -70,3 +70,23 @@ SELECT string_agg('a long prefix ' || n % 17 || ' and more ' || n, '' ORDER BY '
 -- The first groups by a column of the joined table
 SELECT m.country, sum(s.qty) FROM sales s JOIN makers m ON s.code = m.code GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 2
 SELECT m.name, m.active, count(*) FROM sales s JOIN makers m ON s.code = m.code GROUP BY 1, 2 ORDER BY 3 DESC, 1 LIMIT 1
+
+-- Distinct integers are counted as sets, and distinct values of a join's smaller side by a semi join
+SELECT count(DISTINCT qty), count(DISTINCT part), count(DISTINCT id * 40000::bigint - 100000), count(*) FROM sales
+SELECT country, count(DISTINCT -id), sum(qty), max(price) FROM sales GROUP BY 1
+SELECT count(DISTINCT qty), count(DISTINCT qty) FILTER (WHERE paid) FROM sales
+SELECT count(DISTINCT qty), sum(DISTINCT qty) FROM sales
+SELECT count(DISTINCT qty) FROM nothings
+SELECT m.country, count(DISTINCT s.qty), count(DISTINCT m.code) FROM sales s JOIN makers m ON s.code = m.code GROUP BY 1
+SELECT m.country, count(DISTINCT s.code), count(DISTINCT m.name) FROM sales s JOIN makers m ON s.code = m.code WHERE s.paid GROUP BY 1
+SELECT count(DISTINCT m.id), count(DISTINCT m.code) FILTER (WHERE m.active) FROM makers m JOIN sales s ON s.code = m.code WHERE s.qty > 3
+SELECT count(*), count(DISTINCT m.code), count(DISTINCT m.country) FROM sales s JOIN makers m ON s.code = m.code
+SELECT s.paid, count(DISTINCT m.code) FROM sales s JOIN makers m ON s.code = m.code GROUP BY 1
+SELECT m.code, count(DISTINCT s.part) FROM makers m LEFT JOIN sales s ON s.code = m.code GROUP BY 1
+SELECT m.country, s.paid, count(DISTINCT s.part) FROM sales s JOIN makers m ON s.code = m.code GROUP BY ROLLUP (1, 2)
+SELECT code, name FROM makers m WHERE NOT EXISTS (SELECT FROM sales s WHERE s.code = m.code AND s.qty > 5)
+
+-- Groups that are computed from the larger side alone, which is totalled before the join
+SELECT m.country, s.qty > 3, s.at::date, count(*), sum(s.qty) FROM sales s JOIN makers m ON s.code = m.code GROUP BY 1, 2, 3
+SELECT m.country, coalesce(s.qty, -1), count(*) FROM makers m LEFT JOIN sales s ON s.code = m.code GROUP BY 1, 2
+SELECT coalesce(s.qty, -1) & 1, m.active, count(*) FROM sales s LEFT JOIN makers m ON s.code = m.code GROUP BY CUBE (1, 2)

@@ -3,8 +3,10 @@ package io.cutline.shard;
 import io.cutline.core.data.Batch;
 import io.cutline.core.expr.SortKey;
 import io.cutline.core.memory.MemoryAccount;
+import io.cutline.shard.join.Totaller;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /** One {@link ScanSpec}, ready to run on any local shard of its index. Several threads may use it at once. */
 public interface Scanner {
@@ -36,6 +38,14 @@ public interface Scanner {
      * @return the rows visited
      */
     long scanAll(List<ShardReader> readers, Optional<SortKey> first, Rows sink);
+
+    /**
+     * As {@link #scanAll} with no sort, for a sink that only counts and sums. It may give some of the rows as {@link Totaller#total} does
+     * instead, in batches of few groups.
+     */
+    default long totalAll(List<ShardReader> readers, Totaller.Request request, Consumer<Batch> totals, Rows sink) {
+        return scanAll(readers, Optional.empty(), sink);
+    }
 
     interface Rows extends Payer {
         /** Takes more rows, and says whether to go on. */

@@ -2,6 +2,7 @@ package io.cutline.core.expr;
 
 import io.cutline.core.data.Type;
 import io.cutline.core.wire.Added;
+import io.cutline.core.wire.Since;
 import io.cutline.core.wire.Tag;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
@@ -95,14 +96,21 @@ public record AggregateCall(
         @Tag(17)
         REGR_INTERCEPT,
         @Tag(18)
-        REGR_R2
+        REGR_R2,
+        /**
+         * How many distinct values the lowest 16 bits of an integer have. That is a distinct count, if the other bits are grouped by. It
+         * takes no filter, and its state begins with its result.
+         */
+        @Since(9)
+        @Tag(19)
+        DISTINCT_OFFSETS
     }
 
     /** Whether it gives the very same result in whatever order the rows arrive. */
     public boolean isRepeatable() {
         return switch (kind) {
             // Any value is asked for only where a second row is an error.
-            case COUNT, BOOL_AND, BOOL_OR, ANY_VALUE -> true;
+            case COUNT, DISTINCT_OFFSETS, BOOL_AND, BOOL_OR, ANY_VALUE -> true;
             case MIN, MAX -> !type.hasSpellings();
             case SUM, AVG, VAR_POP, VAR_SAMP, STDDEV_POP, STDDEV_SAMP ->
                 type != Type.DOUBLE && type != Type.REAL && !(distinct && type.hasSpellings());

@@ -18,6 +18,7 @@ import io.cutline.plan.physical.NumberedJoin;
 import io.cutline.plan.physical.PhysicalPlan;
 import io.cutline.plan.physical.Step;
 import io.cutline.plan.physical.Step.Aggregate.Phase;
+import io.cutline.plan.rewrite.PivotTotals;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -185,7 +186,9 @@ public final class EarlyAggregate {
     }
 
     private boolean groupsOnlyByKey() {
-        return buckets.isEmpty() && groupedColumns().size() == 1;
+        return buckets.isEmpty()
+                && groupedColumns().size() == 1
+                && computedGroups().isEmpty();
     }
 
     private boolean pays(BuildSide table, Predicate<BuildSide> sendable) {
@@ -212,11 +215,28 @@ public final class EarlyAggregate {
                 && (buckets.isPresent()
                         || (!probe.keys().isEmpty() && probe.residual().equals(Expr.TRUE))
                         // With no column to group by, it would make up a group of no rows.
-                        || (isProduct() && !groupedColumns().isEmpty()))
+                        || (isProduct()
+                                && !(groupedColumns().isEmpty()
+                                        && computedGroups().isEmpty())))
                 && groups().allMatch(group -> group instanceof Ref
                         || columnsOf(group).noneMatch(this::isInput)
+                        || isComputedFirst(group)
                         || (isProduct() && choosesAColumn(group)))
                 && aggregate.calls().stream().allMatch(this::canGoFirst);
+    }
+
+    /** Whether it is a function of the input alone, by which that can be grouped. */
+    private boolean isComputedFirst(Expr group) {
+        return group instanceof Expr.Call
+                && columnsOf(group).findAny().isPresent()
+                && (canGoFirst(group)
+                        || (!probe.tracksTable()
+                                && columnsOf(group).allMatch(this::isInput)
+                                && PivotTotals.isPeriod(group)));
+    }
+
+    private List<Expr> computedGroups() {
+        return groups().filter(this::isComputedFirst).distinct().toList();
     }
 
     /** Whether it gives one of the input's columns or none, by the table's row alone, as a key of grouping sets does. */
@@ -244,7 +264,9 @@ public final class EarlyAggregate {
     private List<Integer> groupedColumns() {
         return IntStream.concat(
                         probe.keys().stream().mapToInt(key -> key + inputStart()),
-                        groups().flatMapToInt(EarlyAggregate::columnsOf).filter(this::isInput))
+                        groups().filter(group -> !isComputedFirst(group))
+                                .flatMapToInt(EarlyAggregate::columnsOf)
+                                .filter(this::isInput))
                 .distinct()
                 .boxed()
                 .toList();
@@ -254,6 +276,8 @@ public final class EarlyAggregate {
         List<Integer> keys = groupedColumns();
         List<Expr> inputs = new ArrayList<>();
         keys.forEach(key -> inputs.add(new Ref(key - inputStart(), probe.types().get(key - inputStart()))));
+        List<Expr> computed = computedGroups();
+        computed.forEach(group -> inputs.add(Exprs.remap(group, read -> read - inputStart())));
         buckets.ifPresent(some -> inputs.add(some.bucket()));
         int groupWidth = inputs.size();
         List<AggregateCall> calls = new ArrayList<>();
@@ -287,8 +311,10 @@ public final class EarlyAggregate {
                 .map(key -> keys.indexOf(key + inputStart()))
                 .toList();
         int widened = probe.tableIsLeft() ? 0 : types.size() - probe.types().size();
-        Stream<Expr> groups = groups().map(group ->
-                Exprs.remap(group, column -> isInput(column) ? inputStart() + keys.indexOf(column) : column + widened));
+        Stream<Expr> groups = groups().map(group -> computed.contains(group)
+                ? new Ref(inputStart() + keys.size() + computed.indexOf(group), group.type())
+                : Exprs.remap(
+                        group, column -> isInput(column) ? inputStart() + keys.indexOf(column) : column + widened));
         Expr residual = Exprs.remap(
                 probe.residual(), column -> isInput(column) ? inputStart() + types.size() - 1 : column + widened);
         List<Step> steps = new ArrayList<>();

@@ -11,7 +11,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
-import java.util.stream.IntStream;
 import org.apache.lucene.util.FixedBitSet;
 
 /**
@@ -25,10 +24,15 @@ final class MemberGroups {
     /** Its code, its hash by code and by place, its position, and their copies while they are sorted. */
     private static final int BYTES_PER_MEMBER = 44;
 
-    /** Rising. */
-    private final long[] hashes;
+    /** Most members are alone in their groups. With so many bits each, a bitmap of hashes shows that for all but one in as many. */
+    private static final int BITS_PER_MEMBER = 16;
 
-    private final int[] places;
+    private static final long NOT_IN_TABLE = -1;
+
+    /** By place. */
+    private final long[] hashOf;
+
+    private final Runnable checkpoint;
 
     /**
      * @param places all those of some groups, rising
@@ -42,26 +46,45 @@ final class MemberGroups {
     MemberGroups(NumberedSide side, Members members, List<Integer> columns, Context context) {
         context.memory().add((long) BYTES_PER_MEMBER * members.size());
         long[] byCode = new long[members.values().rows()];
-        FixedBitSet inTable = new FixedBitSet(byCode.length);
+        Arrays.fill(byCode, NOT_IN_TABLE);
         Sink table = context.open(side.steps(), rows -> {
             long[] own = new long[rows.rows()];
             columns.forEach(column -> SeededHash.thenEach(own, rows.column(column)));
             long[] codes = ((LongVector) rows.column(side.tagColumn())).values();
             for (int row = 0; row < own.length; row++) {
                 byCode[(int) codes[row]] = SeededHash.of(own[row]) >>> (Long.SIZE - HASH_BITS);
-                inTable.set((int) codes[row]);
             }
             return true;
         });
         members.emitByCode(context, table);
         table.finish();
         int[] codes = members.codes();
-        places = IntStream.range(0, codes.length)
-                .filter(place -> inTable.get(codes[place]))
-                .toArray();
-        hashes = new long[places.length];
-        Arrays.setAll(hashes, i -> byCode[codes[places[i]]]);
-        AbbreviatedKeys.sort(hashes, places, context.checkpoint());
+        hashOf = new long[codes.length];
+        for (int place = 0; place < codes.length; place++) {
+            hashOf[place] = byCode[codes[place]];
+        }
+        checkpoint = context.checkpoint();
+    }
+
+    /** The places of the members that may share their group, and of those that exceed. Any other group has just the threshold. */
+    private int[] notablePlaces(FixedBitSet exceeds) {
+        int mask = (int) Math.min(1 << 30, Long.highestOneBit(1 + (long) BITS_PER_MEMBER * hashOf.length)) - 1;
+        long[] once = new long[(mask >>> 6) + 1];
+        long[] twice = new long[once.length];
+        for (long hash : hashOf) {
+            int bit = (int) hash & mask;
+            twice[bit >>> 6] |= once[bit >>> 6] & (1L << bit);
+            once[bit >>> 6] |= 1L << bit;
+        }
+        int[] places = new int[hashOf.length];
+        int count = 0;
+        for (int place = 0; place < places.length; place++) {
+            int bit = (int) hashOf[place] & mask;
+            if (((twice[bit >>> 6] >>> bit & 1) != 0 || exceeds.get(place)) && hashOf[place] != NOT_IN_TABLE) {
+                places[count++] = place;
+            }
+        }
+        return Arrays.copyOf(places, count);
     }
 
     /**
@@ -71,8 +94,11 @@ final class MemberGroups {
      * @param excess by place, how far a member's bound lies above that
      */
     Candidates highest(int count, double threshold, Map<Integer, Double> excess) {
-        FixedBitSet exceeds = new FixedBitSet(Arrays.stream(places).max().orElse(-1) + 1);
+        FixedBitSet exceeds = new FixedBitSet(hashOf.length);
         excess.keySet().stream().filter(place -> place < exceeds.length()).forEach(exceeds::set);
+        int[] places = notablePlaces(exceeds);
+        long[] hashes = Arrays.stream(places).mapToLong(place -> hashOf[place]).toArray();
+        AbbreviatedKeys.sort(hashes, places, checkpoint);
         PriorityQueue<Group> highest = new PriorityQueue<>(Comparator.comparingDouble(Group::bound));
         double others = threshold;
         for (int from = 0, to = 0; from < places.length; from = to) {

@@ -22,7 +22,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeSet;
 import java.util.function.IntToLongFunction;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
@@ -111,9 +110,13 @@ record Members(Batch values, List<NumberSet> sets, int[] codeBases, Optional<Cla
 
     /** For each place, its row of the values. */
     int[] codes() {
-        return IntStream.range(0, sets.size())
-                .flatMap(set -> Arrays.stream(sets.get(set).codes()).map(code -> codeBases[set] + code))
-                .toArray();
+        int[] all = new int[size()];
+        for (int set = 0, place = 0; set < sets.size(); set++) {
+            for (int code : sets.get(set).codes()) {
+                all[place++] = codeBases[set] + code;
+            }
+        }
+        return all;
     }
 
     /** Hands on the values, each with its code after it. */

@@ -74,6 +74,13 @@ final class NumberedJoinRun {
 
     /** Gives the sink all the pipeline's rows, and finishes it. */
     void answer(Context context, Sink out) {
+        if (join.existence().isPresent()
+                && driver().spelled()
+                && driver().origin().keys().isEmpty()
+                && hasManyMembers()) {
+            fetchExisting(join.existence().get(), context, out);
+            return;
+        }
         run(
                 sieve().isPresent() ? List.of(selectDriver(numbered, observer, context)) : selectAll(context),
                 context,
@@ -121,9 +128,31 @@ final class NumberedJoinRun {
     }
 
     private Optional<NumberedJoin> sieve() {
-        return join.ofMembersWithRows()
-                .filter(_ ->
-                        scans.isForced() || plan.tables().get(driver().table()).expectedRows() >= MANY_MEMBERS);
+        return join.ofMembersWithRows().filter(_ -> hasManyMembers());
+    }
+
+    private boolean hasManyMembers() {
+        return scans.isForced() || plan.tables().get(driver().table()).expectedRows() >= MANY_MEMBERS;
+    }
+
+    /** Reads the values of only those members that the semi or anti join keeps. */
+    private void fetchExisting(NumberedJoin.Existence existence, Context context, Sink out) {
+        Members all = select(driver().placesOnly(), context);
+        report(driver(), all, observer);
+        BitSet kept = BitSet.valueOf(matched(all, context));
+        if (!existence.keepsMatched()) {
+            kept.flip(0, all.size());
+        }
+        Pipeline.Scan origin = wholeOriginOf(driver());
+        Members few = numbered.fetch(
+                origin,
+                driver().key(),
+                all.numbersAt(kept.stream().toArray()),
+                new Pipeline(origin, List.of()),
+                context);
+        Sink sink = context.open(existence.steps(), out);
+        few.emitByPlace(_ -> -1L, context, sink);
+        sink.finish();
     }
 
     /** To ask whether a member has any rows costs a hundredth of reading its values, so where those are many it asks first. */

@@ -7,15 +7,19 @@ import io.cutline.core.data.ObjectVector;
 import io.cutline.core.data.TextDictionary;
 import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
+import io.cutline.core.knob.Knob;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
 /**
  * As a {@link KeyIndex} that is only added to, but cheaper where it can be. Text is told apart by its codes for as long as they are
- * of one dictionary, and one column of codes or of close numbers needs no hash.
+ * of one dictionary, one column of codes or of close numbers needs no hash, and nor do columns of few values, in a {@link GroupGrid}.
  */
 final class GroupKeys {
+    /** Fewer rows at once do not repay a grid. */
+    private static final Knob GRID_ROWS = new Knob("group_keys.grid_rows", 512, 1);
+
     private final List<Type> types;
     private final boolean mayBeDense;
 
@@ -33,6 +37,11 @@ final class GroupKeys {
     // One of these two numbers the rows, once there are any.
     private DenseGroups dense;
     private KeyIndex hashed;
+
+    /** Null until the first large batch, and once the keys have proved too many. */
+    private GroupGrid grid;
+
+    private boolean hasTriedGrid;
 
     GroupKeys(List<Type> types) {
         this(types, true);
@@ -54,6 +63,20 @@ final class GroupKeys {
 
     /** The number of each row, which is the next unused one if the row is new. */
     int[] add(Batch keys) {
+        if (keys.rows() < GRID_ROWS.value() || !mayBeDense || (hasTriedGrid && grid == null)) {
+            return addEach(keys);
+        }
+        grid = hasTriedGrid ? grid : new GroupGrid(types.size());
+        hasTriedGrid = true;
+        int[] numbers = grid.numbers(keys, this::addEach);
+        if (numbers == null) {
+            grid = null;
+            return addEach(keys);
+        }
+        return numbers;
+    }
+
+    private int[] addEach(Batch keys) {
         if (keys.rows() == 0) {
             return new int[0];
         }
@@ -199,6 +222,8 @@ final class GroupKeys {
     }
 
     long sizeInBytes() {
-        return firstRowsBytes + (dense != null ? dense.sizeInBytes() : hashed != null ? hashed.sizeInBytes() : 0);
+        return firstRowsBytes
+                + (grid == null ? 0 : grid.sizeInBytes())
+                + (dense != null ? dense.sizeInBytes() : hashed != null ? hashed.sizeInBytes() : 0);
     }
 }

@@ -5,6 +5,7 @@ import io.cutline.core.data.LongVector;
 import io.cutline.core.data.Vector;
 import io.cutline.core.expr.AggregateCall;
 import io.cutline.core.expr.aggregate.Accumulator;
+import io.cutline.core.expr.aggregate.FewGroups;
 import io.cutline.core.expr.aggregate.GroupRuns;
 import io.cutline.plan.physical.Step;
 import java.util.ArrayList;
@@ -17,6 +18,9 @@ final class Groups {
     private static final int ROWS_PER_RUN = 8;
 
     private static final int SHORT_RUNS_TRIED = 64;
+
+    /** With fewer, a pass over the groups for each batch costs more than it saves. */
+    private static final long ROWS_PER_GROUP_OF_FEW = 2;
 
     private final Step.Aggregate step;
     private final int keyWidth;
@@ -86,6 +90,11 @@ final class Groups {
             return;
         }
         int[] groupOf = of(Batches.columns(rows, step.groupBy()));
+        if (ROWS_PER_GROUP_OF_FEW * size() <= groupOf.length && !accumulators.isEmpty()) {
+            FewGroups few = FewGroups.of(groupOf, size());
+            accumulators.forEach(accumulator -> accumulator.add(rows, few));
+            return;
+        }
         for (int call = 0; call < accumulators.size(); call++) {
             add(call, rows, groupOf);
         }

@@ -27,6 +27,9 @@ final class Feed implements Scanner.Rows, Scanner.Pages {
     private boolean overPage;
     long throughSeqNo;
 
+    /** Null unless some rows came as totals. */
+    private Sink states;
+
     /** @param steps starts them, given where their rows go */
     Feed(OpenFragment fragment, Context context, Memory reading, long pageBytes, UnaryOperator<Sink> steps) {
         this.fragment = fragment;
@@ -87,6 +90,13 @@ final class Feed implements Scanner.Rows, Scanner.Pages {
         return visited;
     }
 
+    /** Takes rows that the scan has totalled itself, as the steps would have. */
+    void addStates(ScanAggregate aggregate, Batch totals) {
+        context.checkpoint().run();
+        states = states != null ? states : context.open(List.of(aggregate.step().fromStates()), output);
+        states.accept(aggregate.states(totals));
+    }
+
     /** Gives back what a scan has left charged. */
     void endScan() {
         reading.set(0);
@@ -103,6 +113,9 @@ final class Feed implements Scanner.Rows, Scanner.Pages {
 
     List<Batch> finish() {
         first.finish();
+        if (states != null) {
+            states.finish();
+        }
         return output.batches();
     }
 }

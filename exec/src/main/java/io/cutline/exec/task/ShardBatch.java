@@ -5,10 +5,12 @@ import io.cutline.core.knob.Knob;
 import io.cutline.core.memory.Memory;
 import io.cutline.exec.operator.Context;
 import io.cutline.plan.algebra.Lists;
+import io.cutline.plan.physical.Step;
 import io.cutline.shard.Scanner;
 import io.cutline.shard.ShardReader;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** Shards that one thread scans together, for one key batch, into one set of operators. */
 record ShardBatch(List<Readers.Position> shards) {
@@ -146,7 +148,14 @@ record ShardBatch(List<Readers.Position> shards) {
 
     /** All or nothing, since no cursor can say which rows an unordered scan has passed. */
     private Outcome inAnyOrder(Scanner scanner, Feed feed, boolean isLast) {
-        long visited = scanner.scanAll(readers(), feed.fragment.firstSortKey(), feed);
+        List<Step> steps = feed.fragment.fragment().steps();
+        Optional<ScanAggregate> totals = feed.fragment.endsInAggregate()
+                ? ScanAggregate.of(steps.subList(0, steps.size() - 1), (Step.Aggregate) steps.getLast())
+                : Optional.empty();
+        long visited = totals.isPresent()
+                ? scanner.totalAll(
+                        readers(), totals.get().request(), found -> feed.addStates(totals.get(), found), feed)
+                : scanner.scanAll(readers(), feed.fragment.firstSortKey(), feed);
         if (feed.isFull()) {
             return new Outcome(List.of(), shards, visited, true);
         }

@@ -1,5 +1,6 @@
 package io.cutline.joinindex.scan;
 
+import io.cutline.core.data.Batch;
 import io.cutline.core.data.Column;
 import io.cutline.core.expr.SortKey;
 import io.cutline.core.memory.Reservation;
@@ -8,11 +9,13 @@ import io.cutline.joinindex.build.Projections;
 import io.cutline.shard.ScanSpec;
 import io.cutline.shard.Scanner;
 import io.cutline.shard.ShardReader;
+import io.cutline.shard.join.Totaller;
 import io.cutline.shard.scan.CodeCondition;
 import io.cutline.shard.scan.ColumnScanner;
 import io.cutline.shard.scan.InList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /** Reads a scan that a list of keys selects from a projection, and leaves any other to the shards' own parts. */
 public final class ProjectedScanner implements Scanner {
@@ -84,6 +87,13 @@ public final class ProjectedScanner implements Scanner {
             }
         }
         return visited + (rest.isEmpty() ? 0 : parts.scanAll(rest, first, sink));
+    }
+
+    @Override
+    public long totalAll(List<ShardReader> readers, Totaller.Request request, Consumer<Batch> totals, Rows sink) {
+        return readers.isEmpty() || keysToProject(readers, Optional.empty()).isEmpty()
+                ? parts.totalAll(readers, request, totals, sink)
+                : scanAll(readers, Optional.empty(), sink);
     }
 
     @Override

@@ -32,7 +32,7 @@ public enum SubqueryRisk {
 
     private static boolean canOverflow(AggregateCall call) {
         return switch (call.kind()) {
-            case COUNT, MIN, MAX, BOOL_AND, BOOL_OR, ANY_VALUE -> false;
+            case COUNT, DISTINCT_OFFSETS, MIN, MAX, BOOL_AND, BOOL_OR, ANY_VALUE -> false;
             default -> true;
         };
     }

@@ -3,20 +3,26 @@ package io.cutline.plan.physical;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.AggregateCall;
 import io.cutline.core.expr.Expr;
+import io.cutline.core.expr.Exprs;
+import io.cutline.core.expr.Op;
 import io.cutline.core.expr.aggregate.Accumulator;
+import io.cutline.core.wire.WireLevel;
 import io.cutline.plan.algebra.Lists;
 import io.cutline.plan.physical.Step.Aggregate.Phase;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
  * A DISTINCT call has no partial state. But workers can group by its arguments too, which drops their repeats, and give
  * the states of the other calls for those finer groups. A second aggregation then gives the results.
+ *
+ * <p>Integers that are only counted are grouped by stretches of 65,536, each with a small set. Ids lie close together as a rule, so they
+ * then make few groups. See {@code journal/few-groups.md}.
  */
 final class DistinctAggregate {
     /** With more sets of arguments than this, all are grouped by at once. */
@@ -30,7 +36,16 @@ final class DistinctAggregate {
     private final List<AggregateCall> results = new ArrayList<>();
 
     /** A first aggregation, and where its columns after the groups begin in the second's input. */
-    private record Reading(Step.Aggregate step, int start, int end) {}
+    private record Reading(List<Step> steps, int start, int end, Optional<List<Integer>> onlyDistinct) {}
+
+    /** Plans the input, each time afresh. */
+    interface Input {
+        /**
+         * @param several whether there are several readings
+         * @param onlyDistinct present if this one needs no more than the distinct values of these columns together
+         */
+        Pipeline plan(boolean several, Optional<List<Integer>> onlyDistinct);
+    }
 
     private DistinctAggregate(Step.Aggregate whole) {
         this.whole = whole;
@@ -41,10 +56,8 @@ final class DistinctAggregate {
     /**
      * Calls with different arguments would make nearly every row a group of its own. So if the input is cheap, it is read once for
      * each set of arguments, whose columns are NULL in the rows of the other readings.
-     *
-     * @param input plans the input, each time afresh. It is told whether there are several readings
      */
-    static Pipeline plan(Step.Aggregate whole, Function<Boolean, Pipeline> input, boolean isCheap) {
+    static Pipeline plan(Step.Aggregate whole, Input input, boolean isCheap) {
         List<AggregateCall> distinct = Lists.filter(whole.calls(), AggregateCall::distinct);
         Map<List<Integer>, List<AggregateCall>> byArguments = distinct.stream()
                 .collect(Collectors.groupingBy(AggregateCall::columns, LinkedHashMap::new, Collectors.toList()));
@@ -58,7 +71,8 @@ final class DistinctAggregate {
         }
         List<Pipeline> arms = Lists.map(
                 readings,
-                reading -> planner.padded(input.apply(readings.size() > 1).then(reading.step), reading));
+                reading -> planner.padded(
+                        planner.read(input.plan(readings.size() > 1, reading.onlyDistinct), reading), reading));
         List<Integer> groupBy =
                 IntStream.range(0, whole.groupBy().size()).boxed().toList();
         List<Step> second = List.of(new Step.Aggregate(Phase.WHOLE, planner.types, groupBy, planner.results));
@@ -78,9 +92,16 @@ final class DistinctAggregate {
         int start = types.size();
         arguments.forEach(column -> types.add(whole.types().get(column)));
         List<AggregateCall> others = new ArrayList<>();
+        boolean bySets = arguments.size() == 1 && WireLevel.allows(9) && Lists.all(distinct, this::countsIntegers);
+        if (bySets) {
+            others.add(new AggregateCall(AggregateCall.Kind.DISTINCT_OFFSETS, Type.BIGINT, arguments, false, -1));
+            types.addAll(Accumulator.of(others.getFirst(), whole.types()).stateTypes());
+        }
         for (int i = 0; i < results.size(); i++) {
             AggregateCall call = whole.calls().get(i);
-            if (distinct.contains(call)) {
+            if (distinct.contains(call) && bySets) {
+                results.set(i, call.overStates(List.of(start + 1)));
+            } else if (distinct.contains(call)) {
                 AggregateCall moved = call.moved(column -> start + arguments.indexOf(column));
                 results.set(i, call.columns().containsAll(arguments) && !gathers(call) ? moved.withRepeats() : moved);
             } else if (withOthers && !call.distinct()) {
@@ -93,8 +114,42 @@ final class DistinctAggregate {
                                 IntStream.range(from, types.size()).boxed().toList()));
             }
         }
-        var step = new Step.Aggregate(Phase.PARTIAL, whole.types(), Lists.concat(whole.groupBy(), arguments), others);
-        return new Reading(step, start, types.size());
+        List<Step> steps = bySets
+                ? byStretches(arguments.getFirst(), others)
+                : List.of(new Step.Aggregate(
+                        Phase.PARTIAL, whole.types(), Lists.concat(whole.groupBy(), arguments), others));
+        boolean ignoresRepeats = !withOthers || Lists.all(whole.calls(), AggregateCall::distinct);
+        return new Reading(
+                steps,
+                start,
+                types.size(),
+                Optional.of(Lists.concat(whole.groupBy(), arguments)).filter(_ -> ignoresRepeats));
+    }
+
+    private boolean countsIntegers(AggregateCall call) {
+        return call.kind() == AggregateCall.Kind.COUNT
+                && call.filter() < 0
+                && whole.types().get(call.args().getFirst()).isInteger();
+    }
+
+    /** Groups by all but the lowest 16 bits of an argument. */
+    private List<Step> byStretches(int argument, List<AggregateCall> calls) {
+        List<Expr> columns =
+                new ArrayList<>(Step.Project.identity(whole.types()).columns());
+        Type type = whole.types().get(argument);
+        columns.add(Exprs.call(Op.BIT_AND, type, columns.get(argument), new Expr.Literal(type, -1L << Character.SIZE)));
+        List<Integer> groupBy = Lists.concat(whole.groupBy(), List.of(columns.size() - 1));
+        return List.of(
+                new Step.Project(columns),
+                new Step.Aggregate(Phase.PARTIAL, Lists.map(columns, Expr::type), groupBy, calls));
+    }
+
+    private Pipeline read(Pipeline input, Reading reading) {
+        Pipeline rows = input;
+        for (Step step : reading.steps) {
+            rows = rows.then(step);
+        }
+        return rows;
     }
 
     private Pipeline padded(Pipeline rows, Reading reading) {

@@ -11,6 +11,7 @@ import io.cutline.core.expr.SortKey;
 import io.cutline.core.expr.WindowCall;
 import io.cutline.plan.algebra.Lists;
 import io.cutline.plan.logical.Plan;
+import io.cutline.plan.rewrite.OneSidedJoin;
 import io.cutline.plan.rewrite.OuterJoinTotals;
 import io.cutline.plan.rewrite.PivotTotals;
 import io.cutline.shard.ScanSpec;
@@ -362,12 +363,22 @@ public final class PhysicalPlanner {
             boolean isNumbered = countsOnNumbers && read instanceof Plan.Join join && isOfTwoScans(join);
             return DistinctAggregate.plan(
                     whole,
-                    several -> several && isNumbered
-                            ? terms(aggregate.input())
-                            : pipeline(aggregate.input(), dynamicFilters),
+                    (several, onlyDistinct) -> {
+                        Plan input = onlyDistinct
+                                .filter(_ -> isNumbered && dynamicFilters.isEmpty())
+                                .flatMap(columns -> ofSmallerSide(aggregate.input(), columns))
+                                .orElse(aggregate.input());
+                        return several && isNumbered ? terms(input) : pipeline(input, dynamicFilters);
+                    },
                     (read instanceof Plan.Scan || isNumbered) && dynamicFilters.isEmpty());
         }
         return pipeline(aggregate.input(), dynamicFilters).then(whole);
+    }
+
+    /** For a join that {@link #isOfTwoScans}. */
+    private Optional<Plan> ofSmallerSide(Plan rows, List<Integer> columns) {
+        JoinOrderPlanner.Sides sides = order.sides((Plan.Join) belowProjection(rows), List.of(), List.of());
+        return OneSidedJoin.of(rows, columns, sides.leftBuilds(), estimates::countAlike);
     }
 
     private static Plan belowProjection(Plan plan) {

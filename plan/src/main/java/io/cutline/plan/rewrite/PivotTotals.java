@@ -163,6 +163,14 @@ public final class PivotTotals {
                 : selector(call, periodsOf(call));
     }
 
+    /** Whether it gives a whole field or a long period of a time, as a selector does. That may be computed for any row. */
+    public static boolean isPeriod(Expr value) {
+        return value instanceof Expr.Call call
+                && (call.op() == Op.CAST && call.type() == Type.INTEGER
+                        ? call.arg(0) instanceof Expr.Call field && field.op() == Op.EXTRACT && periodsOf(field) > 0
+                        : periodsOf(call) > 0);
+    }
+
     /** About how many values it has, if it gives a whole field or the period of a time. Otherwise 0. */
     private static double periodsOf(Expr.Call call) {
         if ((call.op() != Op.EXTRACT && call.op() != Op.DATE_TRUNC)

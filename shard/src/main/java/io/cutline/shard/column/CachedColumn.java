@@ -4,11 +4,13 @@ import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.cpu.Effort;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import org.apache.lucene.index.SortedDocValues;
 import org.apache.lucene.util.IOConsumer;
 import org.apache.lucene.util.IOSupplier;
@@ -32,6 +34,8 @@ public final class CachedColumn {
     private static final int BYTES_TO_BUILD_CODES = 14;
     private static final int BYTES_TO_BUILD_HASHES = 8;
 
+    private static final int MOST_TOTALS = 8;
+
     private static final int STEPS_PER_BLOCK = 16 * Codes.BLOCK_ROWS;
 
     private final ColumnCache cache;
@@ -47,6 +51,11 @@ public final class CachedColumn {
 
     /** The numbers of ids that are a prefix and a number. */
     private volatile Codes serials;
+
+    /** Zeros, and NULL where the keyword is. */
+    private volatile Codes presence;
+
+    private volatile List<StretchTotals> totals = List.of();
 
     /** Null unless reads of scattered rows have paid for a build. It takes a second or more, which no scan should wait for. */
     private volatile Runnable paidBuild;
@@ -99,6 +108,75 @@ public final class CachedColumn {
         }
         paidBuild = () -> codes(rows);
         return null;
+    }
+
+    /** As {@link #codes}, for a scan that asks only which rows are NULL. Many keywords then need no dictionary, and no second to fill it. */
+    public Codes nulls(int rows) {
+        Codes known = presence;
+        if (known != null) {
+            touch();
+            return known;
+        }
+        if (PartColumns.isLarge(source)
+                && field.dictionary() != null
+                && !field.column().fullText()
+                && source.hasManyKeywords(field.column())
+                && peek(rows, field.dictionary()) == null) {
+            known = build(Integer.BYTES, this::buildPresence);
+            cache.trim();
+        }
+        return known != null ? known : codes(rows);
+    }
+
+    /**
+     * For a segment. Empty if it has as many other kinds as it may, which then stay until the column leaves the cache.
+     *
+     * @param width as for a new one
+     */
+    public Optional<StretchTotals> totals(StretchTotals.Kind kind, int width) {
+        Optional<StretchTotals> known = findTotals(kind);
+        if (known.isEmpty() && totals.size() < MOST_TOTALS) {
+            CpuScheduler.lock(building);
+            try {
+                keep(() -> addTotals(kind, width));
+            } finally {
+                building.unlock();
+            }
+            cache.trim();
+            return findTotals(kind);
+        }
+        return known;
+    }
+
+    private Optional<StretchTotals> findTotals(StretchTotals.Kind kind) {
+        return totals.stream().filter(each -> each.kind().equals(kind)).findAny();
+    }
+
+    private void addTotals(StretchTotals.Kind kind, int width) {
+        if (findTotals(kind).isEmpty() && totals.size() < MOST_TOTALS) {
+            totals = Stream.concat(totals.stream(), Stream.of(new StretchTotals(kind, source.rows(), width)))
+                    .toList();
+        }
+    }
+
+    private Codes buildPresence() throws IOException {
+        Optional<SortedDocValues> values = source.keywords(field.column());
+        if (presence != null || values.isEmpty()) {
+            return presence;
+        }
+        Codes.Builder builder = new Codes.Builder(source.rows(), null);
+        long[] zeros = new long[Codes.BLOCK_ROWS];
+        for (int first = 0; first < source.rows(); first += zeros.length) {
+            int count = Math.min(zeros.length, source.rows() - first);
+            long nulls = 0;
+            for (int i = 0; i < count; i++) {
+                nulls |= values.get().advanceExact(first + i) ? 0 : 1L << i;
+            }
+            builder.addAll(zeros, nulls, count);
+        }
+        Codes packed = builder.pack();
+        keep(() -> presence = packed);
+        return packed;
     }
 
     /**
@@ -480,6 +558,8 @@ public final class CachedColumn {
         codes = null;
         hashes = null;
         serials = null;
+        presence = null;
+        totals = List.of();
         postings = null;
         codesBuilder = null;
         postingsBuilder = null;
@@ -500,6 +580,8 @@ public final class CachedColumn {
                 : ofCodes
                         + (hashes == null ? 0 : hashes.bytes())
                         + (spellings == null ? 0 : spellings.bytes())
+                        + totals.stream().mapToLong(StretchTotals::bytes).sum()
+                        + (presence == null ? 0 : presence.bytes())
                         + (serials == null ? 0 : serials.bytes());
         cache.recharge(this, chargedBytes, bytes);
         chargedBytes = bytes;

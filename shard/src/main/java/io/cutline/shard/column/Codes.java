@@ -167,6 +167,11 @@ public final class Codes implements CodeReader {
         return nullsByBlock != null;
     }
 
+    /** A bit for each row of the block that is NULL. */
+    public long nulls(int block) {
+        return nullsByBlock == null ? 0 : nullsByBlock[block];
+    }
+
     public boolean hasNulls(int block) {
         return nullsByBlock != null && nullsByBlock[block] != 0;
     }

@@ -66,8 +66,10 @@ final class PackedArray {
     /** As {@link #get} for each index, in a loop so short that the cache misses overlap. */
     void read(int[] indexes, int count, long[] into, int offset) {
         byte[] bytes = onHeap;
+        ByteBuffer buffer = offHeap;
         for (int i = 0; bytes == null && i < count; i++) {
-            into[offset + i] = get(indexes[i]);
+            long bit = (long) indexes[i] * bits;
+            into[offset + i] = buffer.getLong((int) (bit >>> 3)) >>> (bit & 7) & mask;
         }
         for (int i = 0; bytes != null && i < count; i++) {
             long bit = (long) indexes[i] * bits;
@@ -78,10 +80,11 @@ final class PackedArray {
     /** As {@link #get} for {@code count} indexes in a row. */
     void readFrom(int first, int count, long[] into) {
         byte[] bytes = onHeap;
-        for (int i = 0; bytes == null && i < count; i++) {
-            into[i] = get(first + i);
-        }
+        ByteBuffer buffer = offHeap;
         long bit = (long) first * bits;
+        for (int i = 0; bytes == null && i < count; i++, bit += bits) {
+            into[i] = buffer.getLong((int) (bit >>> 3)) >>> (bit & 7) & mask;
+        }
         for (int i = 0; bytes != null && i < count; i++, bit += bits) {
             into[i] = (long) BitUtil.VH_LE_LONG.get(bytes, (int) (bit >>> 3)) >>> (bit & 7) & mask;
         }

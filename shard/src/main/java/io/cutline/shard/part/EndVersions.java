@@ -76,6 +76,22 @@ public final class EndVersions {
         return kept;
     }
 
+    /** Of some rows among the 64 of a page, a bit for each that is not yet superseded at {@code seqNo}. */
+    public long keepVisible(int page, long rows, long seqNo) {
+        Marks current = marks;
+        long marked = page < current.bits().length ? current.bits()[page] & rows : 0;
+        if (marked == 0) {
+            return rows;
+        }
+        VarHandle.acquireFence();
+        long visible = rows & ~marked;
+        for (long left = current.highest()[page] > seqNo ? marked : 0; left != 0; left &= left - 1) {
+            int row = page << 6 | Long.numberOfTrailingZeros(left);
+            visible |= numberOf(current, row) > seqNo ? 1L << row : 0;
+        }
+        return visible;
+    }
+
     /** Visits, in row order, the rows superseded at or before {@code seqNo}. */
     public void forEachThrough(long seqNo, Visitor visitor) {
         Marks current = marks;

@@ -1,6 +1,7 @@
 package io.cutline.shard.scan;
 
 import com.google.common.collect.Iterables;
+import io.cutline.core.data.Batch;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.SortKey;
@@ -9,10 +10,12 @@ import io.cutline.shard.ScanSpec;
 import io.cutline.shard.Scanner;
 import io.cutline.shard.ShardReader;
 import io.cutline.shard.column.SharedField;
+import io.cutline.shard.join.Totaller;
 import io.cutline.shard.part.Part;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 
@@ -83,6 +86,17 @@ public final class ColumnScanner implements Scanner {
                         sink)
                 .run(slices);
         return scan.visited();
+    }
+
+    @Override
+    public long totalAll(List<ShardReader> readers, Totaller.Request request, Consumer<Batch> totals, Rows sink) {
+        if (spec.share().isPresent()) {
+            return scanAll(readers, Optional.empty(), sink);
+        }
+        Scan scan = new Scan(filter, fields, sink.memory());
+        Iterable<Slice> rest =
+                Iterables.filter(busyOnesLast(Slice.of(readers)), slice -> !scan.total(slice, output, request, totals));
+        return inOrder(rest, Scan.Sieve.NONE, sink.asPages()) + scan.visited();
     }
 
     /** An index's first scans come together. In one order they would all wait, part after part, for the one that builds. */

@@ -112,7 +112,27 @@ public record InRanges(SharedField field, long[] lows, long[] highs) implements 
         return (int) (((~width & distance) | (~(width ^ distance) & (width - distance))) >>> 63);
     }
 
-    private record Bound(InRanges ranges, Slice slice, Codes codes, long[] scratch) implements RowTest {
+    private record Bound(InRanges ranges, Slice slice, Codes codes, long[] scratch) implements RowTest.ByBlocks {
+        @Override
+        public long passing(int block) {
+            if (ranges.lows.length == 1 && ranges.lows[0] <= codes.min(block) && codes.max(block) <= ranges.highs[0]) {
+                return ~codes.nulls(block);
+            }
+            int first = block * Codes.BLOCK_ROWS;
+            int count = Math.min(Codes.BLOCK_ROWS, codes.size() - first);
+            codes.readFrom(first, count, scratch);
+            long low = ranges.lows[0];
+            long width = ranges.highs[0] - low;
+            long failing = 0;
+            for (int i = 0; ranges.lows.length == 1 && i < count; i++) {
+                failing |= (long) exceeds(scratch[i] - low, width) << i;
+            }
+            for (int i = 0; ranges.lows.length > 1 && i < count; i++) {
+                failing |= ranges.overlaps(scratch[i], scratch[i]) ? 0 : 1L << i;
+            }
+            return ~(failing | codes.nulls(block));
+        }
+
         @Override
         public int keep(int[] rows, int count) {
             return ranges.keep(codes, scratch, rows, count);

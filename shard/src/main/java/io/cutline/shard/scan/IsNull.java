@@ -9,11 +9,23 @@ import io.cutline.shard.column.SharedField;
 public record IsNull(SharedField field, boolean wanted) implements CodeCondition {
     @Override
     public RowTest bind(Slice slice, MemoryAccount memory, long[] scratch) {
-        Codes codes = slice.codes(field);
+        Codes codes = slice.part().columns().get(field).nulls(slice.to());
         if (codes == null) {
             return RowTest.onText(slice, field, memory, value -> (value == null) == wanted);
         }
-        return on(codes, scratch);
+        return wanted && !codes.hasNulls() ? null : new Bound(codes, wanted);
+    }
+
+    private record Bound(Codes codes, boolean wanted) implements RowTest.ByBlocks {
+        @Override
+        public int keep(int[] rows, int count) {
+            return codes.keepByNull(wanted, rows, count);
+        }
+
+        @Override
+        public long passing(int block) {
+            return wanted ? codes.nulls(block) : ~codes.nulls(block);
+        }
     }
 
     @Override

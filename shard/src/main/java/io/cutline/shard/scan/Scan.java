@@ -1,11 +1,15 @@
 package io.cutline.shard.scan;
 
+import io.cutline.core.data.Batch;
 import io.cutline.core.memory.MemoryAccount;
 import io.cutline.shard.column.Codes;
 import io.cutline.shard.column.RowSet;
 import io.cutline.shard.column.SharedField;
+import io.cutline.shard.join.Totaller;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
 import java.util.function.IntFunction;
 
@@ -79,6 +83,31 @@ public final class Scan {
             filter.noteVisited(visited - before);
         }
         return more;
+    }
+
+    /** Gives the totals of all the slice's matches. False, with nothing given, if it cannot, or if postings would find them sooner. */
+    boolean total(Slice slice, List<SharedField> output, Totaller.Request request, Consumer<Batch> out) {
+        if (residue != null
+                || !SliceTotals.suits(slice)
+                || !conditions.stream().allMatch(each -> each instanceof InRanges || each instanceof IsNull)) {
+            return false;
+        }
+        SliceFilter filter = bind(slice);
+        if (filter == null) {
+            return true;
+        }
+        Optional<SliceTotals> totals =
+                filter.decidesByBlocks() && filter.rowsInPassingBlocks() > 0 && route(filter) == null
+                        ? SliceTotals.of(slice, output, request)
+                        : Optional.empty();
+        totals.ifPresent(totaller -> {
+            out.accept(totaller.total(filter));
+            visited += totaller.visited();
+            if (totaller.visited() > FEW_ROWS) {
+                filter.noteVisited(totaller.visited());
+            }
+        });
+        return totals.isPresent();
     }
 
     /** Null if the blocks are better scanned. */

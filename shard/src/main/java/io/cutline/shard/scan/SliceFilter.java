@@ -19,6 +19,8 @@ final class SliceFilter {
     /** The test to run over whole blocks, or -1. */
     private final int leader;
 
+    private final boolean decidesByBlocks;
+
     /** The rows of one test's postings, which therefore pass it. */
     record Route(int test, RowTest.Shortcut shortcut) {}
 
@@ -26,6 +28,11 @@ final class SliceFilter {
         this.slice = slice;
         this.tests = tests;
         this.leader = leader;
+        boolean all = true;
+        for (RowTest test : tests) {
+            all &= test instanceof RowTest.ByBlocks;
+        }
+        decidesByBlocks = all;
     }
 
     /** Null if no row of the slice can pass. */
@@ -128,9 +135,51 @@ final class SliceFilter {
 
     /** Writes the visible rows from {@code from} up to {@code to} that pass, and counts them. */
     int select(int from, int to, int[] rows) {
+        if (decidesByBlocks) {
+            return selectByBlocks(from, to, rows);
+        }
         int count = leader < 0 ? RowTest.fill(from, to, rows) : tests[leader].select(from, to, rows);
         Effort.spend(to - from);
         return keep(leader, rows, count);
+    }
+
+    private int selectByBlocks(int from, int to, int[] rows) {
+        int count = 0;
+        for (int block = from / Codes.BLOCK_ROWS; block < Codes.blocks(to); block++) {
+            count = list(block, passing(block, from, to), rows, count);
+        }
+        Effort.spend((1L + tests.length) * (to - from));
+        return count;
+    }
+
+    boolean decidesByBlocks() {
+        return decidesByBlocks;
+    }
+
+    /** If it {@link #decidesByBlocks}: a bit for each of a block's visible rows from {@code from} up to {@code to} that passes. */
+    long passing(int block, int from, int to) {
+        int first = block * Codes.BLOCK_ROWS;
+        long passing = (first < from ? -1L << from : -1L) & (to - first < Codes.BLOCK_ROWS ? ~(-1L << to) : -1L);
+        for (int i = 0; i < tests.length && passing != 0; i++) {
+            passing &= ((RowTest.ByBlocks) tests[i]).passing(block);
+        }
+        return slice.part().endVersions().keepVisible(block, passing, slice.seqNo());
+    }
+
+    /** Adds some of a block's rows to a list of so many, and gives its new length. */
+    static int list(int block, long some, int[] rows, int count) {
+        int first = block * Codes.BLOCK_ROWS;
+        if (some == -1) {
+            for (int i = 0; i < Codes.BLOCK_ROWS; i++) {
+                rows[count + i] = first + i;
+            }
+            return count + Codes.BLOCK_ROWS;
+        }
+        int end = count;
+        for (long left = some; left != 0; left &= left - 1) {
+            rows[end++] = first + Long.numberOfTrailingZeros(left);
+        }
+        return end;
     }
 
     /** Keeps the visible rows that pass, given that they pass one test already. */

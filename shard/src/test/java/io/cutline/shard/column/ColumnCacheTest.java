@@ -9,14 +9,25 @@ import io.cutline.core.data.Type;
 import io.cutline.core.memory.MemoryPool;
 import io.cutline.core.memory.MemoryUse;
 import io.cutline.core.settings.NodeSettings;
+import java.io.IOException;
 import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.apache.lucene.document.SortedDocValuesField;
+import org.apache.lucene.index.DirectoryReader;
+import org.apache.lucene.index.IndexWriter;
+import org.apache.lucene.index.IndexWriterConfig;
+import org.apache.lucene.index.MultiDocValues;
+import org.apache.lucene.index.SortedDocValues;
+import org.apache.lucene.store.ByteBuffersDirectory;
+import org.apache.lucene.util.BytesRef;
 import org.junit.jupiter.api.Test;
 
 class ColumnCacheTest {
@@ -64,6 +75,53 @@ class ColumnCacheTest {
         assertThat(column.cachedRows()).isZero();
         assertThat(column.postings(ROWS)).isNull();
         assertThat(column.codes(ROWS).size()).isEqualTo(ROWS);
+    }
+
+    @Test
+    void theNullsOfManyKeywordsAreFoundWithoutADictionary() throws IOException {
+        int rows = 300_001;
+        try (var files = new ByteBuffersDirectory();
+                var writer = new IndexWriter(files, new IndexWriterConfig().setRAMBufferSizeMB(128))) {
+            for (int row = 0; row < rows; row++) {
+                writer.addDocument(
+                        row % 7 == 0
+                                ? List.of()
+                                : List.of(new SortedDocValuesField("key", new BytesRef("k" + row % 100))));
+            }
+            try (DirectoryReader reader = DirectoryReader.open(writer)) {
+                var source = new Keywords(rows, reader);
+                var column = new CachedColumn(cache, cache.field(new UUID(1, 1), new Column("key", Type.TEXT)), source);
+                long before = cache.bytes();
+                Codes nulls = column.nulls(rows);
+                assertThat(IntStream.range(0, rows).filter(row -> nulls.isNull(row) != (row % 7 == 0)))
+                        .isEmpty();
+                assertThat(cache.bytes()).isGreaterThan(before);
+                column.evict();
+                assertThat(cache.bytes()).isEqualTo(before);
+            }
+        }
+    }
+
+    private record Keywords(int rows, DirectoryReader reader) implements ColumnSource {
+        @Override
+        public boolean isSealed() {
+            return true;
+        }
+
+        @Override
+        public boolean load(Column column, int upTo, Codes.Builder into) {
+            throw new AssertionError("its codes were built");
+        }
+
+        @Override
+        public boolean hasManyKeywords(Column column) {
+            return true;
+        }
+
+        @Override
+        public Optional<SortedDocValues> keywords(Column column) throws IOException {
+            return Optional.of(MultiDocValues.getSortedValues(reader, column.name()));
+        }
     }
 
     private static Rows segment() {

@@ -28,6 +28,7 @@ public interface Accumulator {
                 };
             case MIN, MAX, BOOL_AND, BOOL_OR ->
                 type.storage() == Type.Storage.LONG ? new LongExtreme(call) : new BoxedExtreme(call);
+            case DISTINCT_OFFSETS -> new DistinctOffsets(call);
             case ANY_VALUE -> new AnyValue(call);
             case ARRAY_AGG ->
                 new ArrayAgg(
@@ -55,6 +56,11 @@ public interface Accumulator {
     /** As {@link #add}, for rows whose groups come in long runs. */
     default void add(Batch input, GroupRuns runs, int groupCount) {
         add(input, runs.ofEachRow(), groupCount);
+    }
+
+    /** As {@link #add}, for rows that are many more than their groups. */
+    default void add(Batch input, FewGroups groups) {
+        add(input, groups.ofEachRow(), groups.sizes().length);
     }
 
     /** Adds each row of another accumulator's state to the group {@code groups[row]}, or to none for -1. */

@@ -2,6 +2,7 @@ package io.cutline.core.expr.aggregate;
 
 import io.cutline.core.cpu.Effort;
 import io.cutline.core.data.Batch;
+import io.cutline.core.data.DoubleVector;
 import io.cutline.core.data.LongVector;
 import io.cutline.core.data.ObjectVector;
 import io.cutline.core.data.SqlArray;
@@ -16,6 +17,7 @@ import io.cutline.core.knob.Knob;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.apache.lucene.util.IntroSorter;
 
@@ -25,6 +27,9 @@ final class ArrayAgg implements Accumulator {
     private static final int COPIES = 3;
 
     private static final int BYTES_PER_ARRAY = 160;
+
+    /** Such a sort cannot be stopped, and takes up to a third of a second. */
+    private static final Knob MOST_SORTED_AT_ONCE = new Knob("array_agg.most_sorted_at_once", 1 << 22, 4);
 
     /** Some rows, and either the group of each or one group for them all. */
     private record Piece(Batch rows, int[] groups) {
@@ -61,7 +66,11 @@ final class ArrayAgg implements Accumulator {
         if (count > 0) {
             Batch args = new Batch(
                     input.rows(), call.args().stream().map(input::column).toList());
-            keep(args.gather(rows, count), Arrays.copyOf(groupOf, count));
+            keep(
+                    count == rows.length && args.columns().stream().allMatch(ArrayAgg::isPlainNumbers)
+                            ? args
+                            : args.gather(rows, count),
+                    Arrays.copyOf(groupOf, count));
         }
     }
 
@@ -97,8 +106,9 @@ final class ArrayAgg implements Accumulator {
     public List<Vector> state(int groupCount) {
         int[] sizes = new int[groupCount];
         for (Piece piece : pieces) {
-            for (int row = 0; row < piece.rows.rows(); row++) {
-                sizes[piece.group(row)]++;
+            int rowsEach = piece.groups.length == 1 ? piece.rows.rows() : 1;
+            for (int group : piece.groups) {
+                sizes[group] += rowsEach;
             }
         }
         return IntStream.range(0, types.size())
@@ -107,6 +117,57 @@ final class ArrayAgg implements Accumulator {
     }
 
     private Vector byGroup(int column, int[] sizes) {
+        Object[] arrays = new Object[sizes.length];
+        IntFunction<Vector> elements =
+                arePlainNumbers(column) ? numbersByGroup(column, sizes) : anyByGroup(column, sizes);
+        Arrays.setAll(arrays, group -> sizes[group] == 0 ? null : new SqlArray(elements.apply(group)));
+        return new ObjectVector(types.get(column).array(), arrays);
+    }
+
+    private boolean arePlainNumbers(int column) {
+        return pieces.stream().allMatch(piece -> isPlainNumbers(piece.rows.column(column)));
+    }
+
+    private static boolean isPlainNumbers(Vector values) {
+        return (values instanceof LongVector longs && longs.nulls() == null)
+                || (values instanceof DoubleVector doubles && doubles.nulls() == null);
+    }
+
+    private IntFunction<Vector> numbersByGroup(int column, int[] sizes) {
+        boolean areWhole = types.get(column).storage() == Type.Storage.LONG;
+        long[][] longs = new long[areWhole ? sizes.length : 0][];
+        double[][] doubles = new double[areWhole ? 0 : sizes.length][];
+        Arrays.setAll(longs, group -> new long[sizes[group]]);
+        Arrays.setAll(doubles, group -> new double[sizes[group]]);
+        int[] next = new int[sizes.length];
+        for (Piece piece : pieces) {
+            int[] groups = piece.groups;
+            int rows = piece.rows.rows();
+            if (piece.rows.column(column) instanceof LongVector(var _, long[] values, var _)) {
+                for (int row = 0; groups.length > 1 && row < rows; row++) {
+                    longs[groups[row]][next[groups[row]]++] = values[row];
+                }
+                copyIfOfOneGroup(piece, values, longs, next);
+            } else if (piece.rows.column(column) instanceof DoubleVector(double[] values, var _)) {
+                for (int row = 0; groups.length > 1 && row < rows; row++) {
+                    doubles[groups[row]][next[groups[row]]++] = values[row];
+                }
+                copyIfOfOneGroup(piece, values, doubles, next);
+            }
+        }
+        return group -> areWhole
+                ? new LongVector(types.get(column), longs[group], null)
+                : new DoubleVector(doubles[group], null);
+    }
+
+    private static void copyIfOfOneGroup(Piece piece, Object values, Object[] arrays, int[] next) {
+        if (piece.groups.length == 1) {
+            System.arraycopy(values, 0, arrays[piece.group(0)], next[piece.group(0)], piece.rows.rows());
+            next[piece.group(0)] += piece.rows.rows();
+        }
+    }
+
+    private IntFunction<Vector> anyByGroup(int column, int[] sizes) {
         VectorBuilder[] builders = new VectorBuilder[sizes.length];
         Arrays.setAll(builders, group -> sizes[group] == 0 ? null : new VectorBuilder(types.get(column), sizes[group]));
         for (Piece piece : pieces) {
@@ -119,9 +180,7 @@ final class ArrayAgg implements Accumulator {
                 builders[piece.group(row)].addFrom(values, row);
             }
         }
-        Object[] arrays = new Object[sizes.length];
-        Arrays.setAll(arrays, group -> builders[group] == null ? null : new SqlArray(builders[group].build()));
-        return new ObjectVector(types.get(column).array(), arrays);
+        return group -> builders[group].build();
     }
 
     @Override
@@ -130,7 +189,7 @@ final class ArrayAgg implements Accumulator {
         Object[] arrays = ((ObjectVector) state.getFirst()).values();
         Ordering ordering = new Ordering(call.order());
         for (int group = 0; group < groupCount && !call.order().isEmpty(); group++) {
-            if (arrays[group] instanceof SqlArray values && values.size() > 1) {
+            if (arrays[group] instanceof SqlArray values && values.size() > 1 && !sortInPlace(values.elements())) {
                 List<Vector> columns = new ArrayList<>();
                 for (Vector column : state) {
                     columns.add(((SqlArray) column.get(group)).elements());
@@ -140,6 +199,30 @@ final class ArrayAgg implements Accumulator {
             }
         }
         return state.getFirst();
+    }
+
+    /** Rising numbers that are their own order, as a percentile's are, need no positions. False for any others. */
+    private boolean sortInPlace(Vector values) {
+        if (types.size() > 1
+                || call.order().getFirst().descending()
+                || !isPlainNumbers(values)
+                || values.size() > MOST_SORTED_AT_ONCE.value()) {
+            return false;
+        }
+        Effort.spend(values.size());
+        if (values instanceof LongVector longs) {
+            Arrays.sort(longs.values());
+            return true;
+        }
+        double[] doubles = ((DoubleVector) values).values();
+        for (double value : doubles) {
+            // It ties with the other zero, and tied rows stay as they came.
+            if (Double.doubleToRawLongBits(value) == Long.MIN_VALUE) {
+                return false;
+            }
+        }
+        Arrays.sort(doubles);
+        return true;
     }
 
     @Override

@@ -39,6 +39,11 @@ abstract class CountingAccumulator implements Accumulator {
         addValues(values, runs.ofEachRow());
     }
 
+    /** Likewise. */
+    void addValues(Vector values, FewGroups groups) {
+        addValues(values, groups.ofEachRow());
+    }
+
     abstract List<Vector> values(int groupCount);
 
     /** The boxed result of a group that has at least one value. */
@@ -74,6 +79,23 @@ abstract class CountingAccumulator implements Accumulator {
         }
         for (int run = 0; run < runs.groups().length; run++) {
             counts[runs.groups()[run]] += runs.starts()[run + 1] - runs.starts()[run];
+        }
+    }
+
+    @Override
+    public final void add(Batch input, FewGroups groups) {
+        Vector values = call.args().isEmpty() ? null : input.column(call.args().getFirst());
+        long[] sizes = groups.sizes();
+        if (call.filter() >= 0 || (values != null && mayHaveNulls(values))) {
+            add(input, groups.ofEachRow(), sizes.length);
+            return;
+        }
+        makeRoom(sizes.length);
+        if (values != null) {
+            addValues(values, groups);
+        }
+        for (int group = 0; group < sizes.length; group++) {
+            counts[group] += sizes[group];
         }
     }
 

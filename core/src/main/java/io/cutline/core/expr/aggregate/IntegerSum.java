@@ -54,6 +54,18 @@ final class IntegerSum extends CountingAccumulator {
         }
     }
 
+    @Override
+    void addValues(Vector values, FewGroups groups) {
+        long[] sums = groups.sums(((LongVector) values).values());
+        if (sums == null) {
+            addValues(values, groups.ofEachRow());
+            return;
+        }
+        for (int group = 0; group < sums.length; group++) {
+            add(group, sums[group]);
+        }
+    }
+
     private void add(int group, long value) {
         long sum = lows[group] + value;
         if (((lows[group] ^ sum) & (value ^ sum)) < 0) {

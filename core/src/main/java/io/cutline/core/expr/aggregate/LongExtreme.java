@@ -26,10 +26,13 @@ final class LongExtreme extends CountingAccumulator {
     @Override
     void addValues(Vector values, int[] groups) {
         long[] added = ((LongVector) values).values();
+        long[] known = extremes;
+        long flip = least ? 0 : -1;
         for (int row = 0; row < added.length; row++) {
             int group = groups[row];
-            if (group >= 0) {
-                extremes[group] = least ? Math.min(extremes[group], added[row]) : Math.max(extremes[group], added[row]);
+            // It seldom stores, so no row waits for the one before.
+            if (group >= 0 && (added[row] ^ flip) < (known[group] ^ flip)) {
+                known[group] = added[row];
             }
         }
     }

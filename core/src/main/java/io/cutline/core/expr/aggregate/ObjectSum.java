@@ -72,6 +72,19 @@ final class ObjectSum extends BoxedAccumulator {
         addTotals(totals, decimals.scale(), runs.groups());
     }
 
+    @Override
+    void addValues(Vector values, FewGroups groups) {
+        Decimals decimals = ObjectVector.decimalsOf(values);
+        long[] totals = decimals == null ? null : groups.sums(decimals.units().values());
+        if (totals == null) {
+            addValues(values, groups.ofEachRow());
+            return;
+        }
+        int[] touched = new int[totals.length];
+        Arrays.setAll(touched, group -> groups.sizes()[group] == 0 ? -1 : group);
+        addTotals(totals, decimals.scale(), touched);
+    }
+
     private void addTotals(long[] units, int scale, int[] groups) {
         super.addValues(new ObjectVector(new Decimals(new LongVector(Type.BIGINT, units, null), scale)), groups);
     }

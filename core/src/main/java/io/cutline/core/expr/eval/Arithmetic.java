@@ -9,7 +9,7 @@ import io.cutline.core.expr.Op;
 import io.cutline.core.expr.value.Doubles;
 import io.cutline.core.expr.value.Numerics;
 
-/** The five operators on integers and doubles. */
+/** The five operators on integers and doubles, and {@code &} on integers. */
 record Arithmetic(Op op, Node left, Node right) implements Node {
     static boolean handles(Expr.Call call) {
         return (call.type().isInteger() || call.type() == Type.DOUBLE)
@@ -26,6 +26,13 @@ record Arithmetic(Op op, Node left, Node right) implements Node {
         long[] a = longs.values();
         long[] b = ((LongVector) sides.right()).values();
         long[] result = new long[a.length];
+        if (op == Op.BIT_AND && sides.nulls() == null && sides.step() == 0) {
+            long mask = b[0];
+            for (int row = 0; row < result.length; row++) {
+                result[row] = a[row] & mask;
+            }
+            return new LongVector(longs.type(), result, null);
+        }
         try {
             for (int row = 0; row < result.length; row++) {
                 if (!sides.isNull(row)) {
@@ -44,6 +51,7 @@ record Arithmetic(Op op, Node left, Node right) implements Node {
             case SUBTRACT -> Math.subtractExact(a, b);
             case MULTIPLY -> Math.multiplyExact(a, b);
             case DIVIDE -> Math.divideExact(a, nonZero(b));
+            case BIT_AND -> a & b;
             default -> a % nonZero(b);
         };
     }

@@ -89,8 +89,9 @@ record ByPeriod(Node time, Zone zone, long periodMicros, Node function) implemen
         long[] local = zone.isUtc() ? times.values() : onTheClock(times.values());
         long earliest = Long.MAX_VALUE;
         long latest = Long.MIN_VALUE;
+        boolean[] nulls = times.nulls();
         for (int row = 0; row < local.length; row++) {
-            if (!times.isNull(row)) {
+            if (nulls == null || !nulls[row]) {
                 earliest = Math.min(earliest, local[row]);
                 latest = Math.max(latest, local[row]);
             }
@@ -103,11 +104,19 @@ record ByPeriod(Node time, Zone zone, long periodMicros, Node function) implemen
         int[] rowOf = new int[(int) periods];
         Arrays.fill(rowOf, -1);
         int[] periodOf = new int[local.length];
+        long start = first * periodMicros;
+        // A product in place of a division, which is several times slower. It falls short by one at most.
+        long inverse = Long.divideUnsigned(-1, periodMicros);
         for (int row = 0; row < local.length; row++) {
-            periodOf[row] = times.isNull(row) ? -1 : (int) ((local[row] - first * periodMicros) / periodMicros);
-            if (periodOf[row] >= 0) {
-                rowOf[periodOf[row]] = row;
+            if (nulls != null && nulls[row]) {
+                periodOf[row] = -1;
+                continue;
             }
+            long distance = local[row] - start;
+            long period = Math.multiplyHigh(distance, inverse);
+            period += (periodMicros - 1 - (distance - period * periodMicros)) >>> (Long.SIZE - 1);
+            periodOf[row] = (int) period;
+            rowOf[(int) period] = row;
         }
         return apply(times.gather(rowOf, rowOf.length), rows.scratch()).gather(periodOf, periodOf.length);
     }

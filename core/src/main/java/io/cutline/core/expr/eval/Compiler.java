@@ -91,7 +91,7 @@ final class Compiler {
             case DATE_TRUNC, EXTRACT, CAST_IN_ZONE -> ByPeriod.orRowByRow(call, args);
             case DATE_BIN, EPOCH_MS -> OfTime.orRowByRow(call, args);
             case WIDTH_BUCKET -> SortedBuckets.of(call, args).orElseGet(() -> RowFunction.of(call, args));
-            case ADD, SUBTRACT, MULTIPLY, DIVIDE, MODULO ->
+            case ADD, SUBTRACT, MULTIPLY, DIVIDE, MODULO, BIT_AND ->
                 Arithmetic.handles(call)
                         ? new Arithmetic(call.op(), args.get(0), args.get(1))
                         : RowFunction.of(call, args);

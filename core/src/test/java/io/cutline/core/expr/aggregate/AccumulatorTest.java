@@ -1,16 +1,23 @@
 package io.cutline.core.expr.aggregate;
 
+import io.cutline.core.data.DoubleVector;
+import io.cutline.core.data.ObjectVector;
+import io.cutline.core.data.Decimals;
+import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
 import io.cutline.core.data.Batch;
 import io.cutline.core.data.LongVector;
+import io.cutline.core.data.SqlArray;
 import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
 import io.cutline.core.expr.AggregateCall;
 import io.cutline.core.expr.AggregateCall.Kind;
+import io.cutline.core.expr.SortKey;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
@@ -20,6 +27,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class AccumulatorTest {
@@ -101,6 +109,116 @@ class AccumulatorTest {
             whole.merge(part.state(GROUPS), IntStream.range(0, GROUPS).toArray(), GROUPS);
         }
         return whole.result(GROUPS);
+    }
+
+    @ParameterizedTest(name = "values of {0} bits")
+    @ValueSource(ints = {20, 55, 56, 57, 58, 64})
+    void fewGroupsGiveWhatTheRowsDoOneByOne(int bits) {
+        Random random = new Random(bits);
+        for (Kind kind : List.of(Kind.COUNT, Kind.SUM, Kind.MIN, Kind.MAX)) {
+            var call = new AggregateCall(kind, kind == Kind.SUM ? Type.NUMERIC : Type.BIGINT, List.of(0), false, -1);
+            Accumulator together = Accumulator.of(call, List.of(Type.BIGINT));
+            Accumulator byRows = Accumulator.of(call, List.of(Type.BIGINT));
+            for (int rows : new int[] {255, 256, 1024, 20}) {
+                long sign = rows == 256 ? -1 : 0;
+                long[] values = random.longs(rows)
+                        .map(value -> (value >>> (Long.SIZE - bits)) ^ sign)
+                        .toArray();
+                int[] groups = random.ints(rows, 0, 8).map(lot -> lot / 7).toArray();
+                Batch batch = new Batch(rows, List.of(new LongVector(Type.BIGINT, values, null)));
+                together.add(batch, FewGroups.of(groups, GROUPS));
+                byRows.add(batch, groups, GROUPS);
+            }
+            for (int group = 0; group < GROUPS; group++) {
+                assertThat(together.result(GROUPS).get(group))
+                        .isEqualTo(byRows.result(GROUPS).get(group));
+            }
+        }
+    }
+
+    @Test
+    void decimalsAndDoublesGiveWhatTheirBoxedValuesDo() {
+        Random random = new Random(1);
+        int[] groups = random.ints(400, 0, GROUPS - 1).toArray();
+        double[] odd = {Double.NaN, Double.NEGATIVE_INFINITY, 0.0, -0.0};
+        Vector doubles = new DoubleVector(
+                Arrays.stream(groups)
+                        .mapToDouble(group -> group > 0 ? odd[group - random.nextInt(2)] : random.nextGaussian())
+                        .toArray(),
+                null);
+        long[] units = random.longs(groups.length, -999, 999).toArray();
+        Vector decimals = new ObjectVector(new Decimals(new LongVector(Type.BIGINT, units, null), 2));
+        for (Vector values : List.of(doubles, decimals)) {
+            for (Kind kind : List.of(Kind.MIN, Kind.MAX, Kind.SUM)) {
+                var call = new AggregateCall(kind, values.type(), List.of(0), false, -1);
+                Accumulator together = Accumulator.of(call, List.of(values.type()));
+                Accumulator byRows = Accumulator.of(call, List.of(values.type()));
+                together.add(new Batch(groups.length, List.of(values)), FewGroups.of(groups, GROUPS));
+                for (int row = 0; row < groups.length; row++) {
+                    Vector one = Vector.of(values.type(), List.of(values.get(row)));
+                    byRows.add(new Batch(1, List.of(one)), new int[] {groups[row]}, GROUPS);
+                }
+                for (int group = 0; group < GROUPS; group++) {
+                    assertThat(String.valueOf(together.result(GROUPS).get(group)))
+                            .isEqualTo(String.valueOf(byRows.result(GROUPS).get(group)));
+                }
+            }
+        }
+    }
+
+    /** Each way to hold a set meets each other in some merge. */
+    @ParameterizedTest(name = "{0} values")
+    @ValueSource(ints = {1, 4, 5, 17, 300, 1500, 65_536})
+    void distinctOffsetsAreCountedOnceHoweverTheyAreDivided(int values) {
+        Random random = new Random(values);
+        var call = new AggregateCall(Kind.DISTINCT_OFFSETS, Type.BIGINT, List.of(0), false, -1);
+        Accumulator whole = Accumulator.of(call, List.of(Type.BIGINT));
+        List<Row> seen = new ArrayList<>();
+        for (int rows : new int[] {3, 2, 40, 1, 3000, 9, 700, 30_000, 5}) {
+            List<Row> some = Stream.generate(() -> new Row(
+                            random.nextInt(-1, GROUPS - 1),
+                            random.nextInt(9) == 0 ? null : random.nextLong(values) * 40_503 % 65_536 - 65_536,
+                            true))
+                    .limit(rows)
+                    .toList();
+            Accumulator part = Accumulator.of(call, List.of(Type.BIGINT));
+            Vector column = Vector.of(Type.BIGINT, some.stream().map(Row::value).toList());
+            part.add(
+                    new Batch(rows, List.of(column)),
+                    some.stream().mapToInt(Row::group).toArray(),
+                    GROUPS);
+            whole.merge(part.state(GROUPS), IntStream.range(0, GROUPS).toArray(), GROUPS);
+            seen.addAll(some);
+            for (int group = 0; group < GROUPS; group++) {
+                assertThat(whole.state(GROUPS).getFirst().get(group))
+                        .isEqualTo(admitted(seen, group).stream().distinct().count());
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"BIGINT", "DOUBLE"})
+    void numbersThatAreTheirOwnOrderAreGatheredInIt(Type type) {
+        Random random = new Random(1);
+        var call = new AggregateCall(
+                Kind.ARRAY_AGG, type.array(), List.of(0), false, -1, false, List.of(new SortKey(0, false, false)));
+        Accumulator whole = Accumulator.of(call, List.of(type));
+        List<List<Object>> expected = List.of(new ArrayList<>(), new ArrayList<>());
+        for (int rows : new int[] {1, 700, 2}) {
+            int[] groups = random.ints(rows, 0, 2).toArray();
+            List<Object> values = random.longs(rows, -50, 50)
+                    .mapToObj(value -> type == Type.DOUBLE ? (Object) (value / 4.0) : (Object) value)
+                    .toList();
+            IntStream.range(0, rows).forEach(row -> expected.get(groups[row]).add(values.get(row)));
+            Accumulator part = Accumulator.of(call, List.of(type));
+            part.add(new Batch(rows, List.of(Vector.of(type, values))), groups, 2);
+            whole.merge(part.state(2), new int[] {0, 1}, 2);
+        }
+        for (int group = 0; group < 2; group++) {
+            assertThat(((SqlArray) whole.result(2).get(group)).stream())
+                    .containsExactlyElementsOf(
+                            expected.get(group).stream().sorted().toList());
+        }
     }
 
     @Test
