@@ -45,6 +45,8 @@ Every entry is listed below by subject, with the earlier or more basic ones firs
 - [Joins that lost their key to a function or a subquery](joins-without-keys.md)
 - [Cliffs](cliffs.md)
 - [Totals over an outer or anti join, by subtraction](totals-by-subtraction.md)
+- [Few groups, many rows](few-groups.md)
+- [A narrow window against many keys](narrow-windows.md)
 - [Aggregates that fell off the fast path](aggregates-in-two-steps.md)
 - [Many groups](many-groups.md)
 - [Reuse across cuts](reuse-across-cuts.md). *Partly reversed: askers stopped waiting for builds in [views-in-the-background](views-in-the-background.md).*

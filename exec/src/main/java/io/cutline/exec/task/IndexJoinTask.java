@@ -16,6 +16,7 @@ import io.cutline.shard.ScanSpec;
 import io.cutline.shard.Scanner;
 import io.cutline.shard.join.IndexJoin;
 import io.cutline.shard.join.Morsels;
+import io.cutline.shard.join.OutdatedClassesException;
 import io.cutline.shard.join.Readiness;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -111,6 +112,9 @@ final class IndexJoinTask extends NumbersTask {
                 try (Morsels morsels = opened.get()) {
                     run = new MorselRun(fragment, morsels, newContext(held), reading, pageBytes);
                     run.scan();
+                } catch (OutdatedClassesException _) {
+                    held.close();
+                    return Optional.empty();
                 }
             }
             visited += run.visited();

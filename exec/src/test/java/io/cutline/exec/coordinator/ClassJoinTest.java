@@ -24,6 +24,7 @@ import io.cutline.shard.Write;
 import io.cutline.shard.join.IndexJoin;
 import io.cutline.shard.join.JoinIndices;
 import io.cutline.shard.join.JoinScanner;
+import io.cutline.shard.join.Morsels;
 import io.cutline.shard.join.NumberSource;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -35,6 +36,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.UUID;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -66,6 +68,7 @@ class ClassJoinTest {
 
     private final Random random = new Random(1);
     private final Map<String, Map<Integer, List<Object>>> rows = new HashMap<>();
+    private final LongAdder windows = new LongAdder();
     private TestCluster cluster;
 
     private static List<Column> columnsOf(Mapping mapping) {
@@ -215,6 +218,53 @@ class ClassJoinTest {
             }
             assertThat(cluster.count("cutline.joins.by_classes")).isPositive();
             cluster.awaitIdle();
+        }
+    }
+
+    @Test
+    void aWindowThatIsReadFromThePartsGivesTheReferencesRowsWhileBothSidesChange() throws IOException {
+        Map<String, Integer> knobs =
+                Map.of("window_join.many_rows", 1, "window_join.slab_rows_per_row", 0, "window_morsels.held_rows", 20);
+        try (Tuning.Applied _ = Tuning.apply(Tuning.of(knobs, _ -> false))) {
+            start(
+                    TestCluster.SETTINGS.with(KeyNumbering.ON),
+                    (_, store) -> new NotingWindows(store.joinIndices(), windows));
+            for (int i = 0; i < 60; i++) {
+                Expr amounts = compare(Op.GE, new Expr.Ref(2, Type.INTEGER), random.nextLong(80));
+                Plan facts = new Plan.Scan("facts", columnsOf(FACTS), amounts, List.of(0, 1, 2));
+                Plan sellers = i % 2 == 0 ? some("sellers") : sellersFromGrade(random.nextLong(1, 3));
+                check(
+                        i % 3 == 0
+                                ? totals(Plans.join(Kind.SEMI, facts, sellers), 1)
+                                : totals(Plans.join(Kind.INNER, facts, sellers), 5, 4));
+                change(i % 4 == 0 ? "facts" : "sellers", random.ints(5, 0, KEYS + 30));
+            }
+            assertThat(windows.sum()).isPositive();
+            cluster.awaitIdle();
+        }
+    }
+
+    /** Counts the joins that are not read from slabs. */
+    private record NotingWindows(JoinIndices real, LongAdder windows) implements JoinIndices {
+        @Override
+        public JoinScanner scanner(UUID index, ScanSpec spec, List<IndexJoin> joins, MemoryAccount memory) {
+            JoinScanner scanner = real.scanner(index, spec, joins, memory);
+            return (readers, from, to, reading) -> {
+                Optional<Morsels> opened = scanner.open(readers, from, to, reading);
+                opened.filter(morsels -> morsels.getClass().getSimpleName().equals("WindowMorsels"))
+                        .ifPresent(_ -> windows.increment());
+                return opened;
+            };
+        }
+
+        @Override
+        public boolean takesClasses() {
+            return true;
+        }
+
+        @Override
+        public void learnFrom(NumberSource source) {
+            real.learnFrom(source);
         }
     }
 

@@ -92,11 +92,11 @@ public final class RaceCommand implements Callable<Integer> {
         Queue<String> lines = new ConcurrentLinkedQueue<>();
         BiConsumer<String, String> notes = (what, value) -> lines.add(name + "\t" + what + "\t" + value);
         try (Contender contender = engine.cluster.isPresent() ? node(data, mix) : peer(data, notes)) {
-        if (!loadOnly) {
-            var settings =
-                    new Race.Settings(cores, queries, Duration.ofSeconds(warmUpSeconds), writeSeconds, alsoStill);
-            new Race(contender, settings, data, mix, notes).run();
-        }
+            if (!loadOnly) {
+                var settings =
+                        new Race.Settings(cores, queries, Duration.ofSeconds(warmUpSeconds), writeSeconds, alsoStill);
+                new Race(contender, settings, data, mix, notes).run();
+            }
         }
         Path file =
                 Files.write(work.resolve("results.tsv"), lines, StandardOpenOption.CREATE, StandardOpenOption.APPEND);

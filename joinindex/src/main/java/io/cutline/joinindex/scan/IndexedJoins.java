@@ -1,11 +1,13 @@
 package io.cutline.joinindex.scan;
 
+import io.cutline.core.data.Column;
 import io.cutline.core.data.Vector;
 import io.cutline.core.memory.MemoryAccount;
 import io.cutline.joinindex.build.Projections;
 import io.cutline.joinindex.slab.Stored;
 import io.cutline.shard.ScanSpec;
 import io.cutline.shard.column.ColumnCache;
+import io.cutline.shard.column.SharedField;
 import io.cutline.shard.join.IndexJoin;
 import io.cutline.shard.join.JoinIndices;
 import io.cutline.shard.join.JoinScanner;
@@ -20,6 +22,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 
 /** A store's projections, as join indices. */
 public final class IndexedJoins implements JoinIndices {
@@ -46,8 +49,10 @@ public final class IndexedJoins implements JoinIndices {
                         .allMatch(join -> Stored.hasCodes(spec.columns().get(join.column())))
                 && Numberings.canNumber(
                         spec.columns().get(joins.getFirst().column()).in(List.of()));
+        Function<Column, SharedField> fields = column -> cache.field(index, column);
         return possible
-                ? new IndexedJoin(spec, joins, column -> cache.field(index, column), projections, memory)
+                ? WindowJoin.before(
+                        new IndexedJoin(spec, joins, fields, projections, memory), spec, joins, fields, projections)
                 : JoinIndices.NONE.scanner(index, spec, joins, memory);
     }
 

@@ -34,9 +34,7 @@ public final class OneSidedJoin {
         if (join.kind() != Plan.Join.Kind.INNER || !join.residual().equals(Expr.TRUE)) {
             return Optional.empty();
         }
-        List<Plan.Join.Key> keys = keepsLeft
-                ? join.keys()
-                : Lists.map(join.keys(), key -> new Plan.Join.Key(key.right(), key.left(), key.nullsMatch()));
+        List<Plan.Join.Key> keys = keepsLeft ? join.keys() : Lists.map(join.keys(), OneSidedJoin::turned);
         Plan kept = keepsLeft ? join.left() : join.right();
         Plan other = keepsLeft ? join.right() : join.left();
         int keptStart = keepsLeft ? 0 : other.types().size();
@@ -65,5 +63,9 @@ public final class OneSidedJoin {
         }
         Plan semi = new Plan.Join(Plan.Join.Kind.SEMI, kept, other, keys, Expr.TRUE);
         return Optional.of(new Trimmer(new HashSet<>(), copied).trim(new Plan.Project(semi, columns)));
+    }
+
+    private static Plan.Join.Key turned(Plan.Join.Key key) {
+        return new Plan.Join.Key(/* left= */ key.right(), /* right= */ key.left(), key.nullsMatch());
     }
 }

@@ -166,7 +166,7 @@ public final class PivotTotals {
     /** Whether it gives a whole field or a long period of a time, as a selector does. That may be computed for any row. */
     public static boolean isPeriod(Expr value) {
         return value instanceof Expr.Call call
-                && (call.op() == Op.CAST && call.type() == Type.INTEGER
+                && ((call.op() == Op.CAST && call.type() == Type.INTEGER)
                         ? call.arg(0) instanceof Expr.Call field && field.op() == Op.EXTRACT && periodsOf(field) > 0
                         : periodsOf(call) > 0);
     }

@@ -99,6 +99,33 @@ public final class ColumnScanner implements Scanner {
         return inOrder(rest, Scan.Sieve.NONE, sink.asPages()) + scan.visited();
     }
 
+    /**
+     * Whether ranges leave it at most so many rows to visit, and one of its columns is at hand for those. Where that is all that is
+     * missing, asking counts towards a build in the background.
+     */
+    public boolean isNarrow(List<ShardReader> readers, long mostRows, SharedField column) {
+        List<Condition> ranges =
+                filter.conditions().stream().filter(InRanges.class::isInstance).toList();
+        if (ranges.isEmpty()) {
+            return false;
+        }
+        List<Slice> slices = Slice.of(readers);
+        long[] scratch = new long[Scan.RUN_ROWS];
+        long[] rows = new long[slices.size()];
+        long all = 0;
+        for (int i = 0; i < rows.length && all <= mostRows; i++) {
+            SliceFilter bound = SliceFilter.bind(ranges, slices.get(i), MemoryAccount.small(), scratch);
+            rows[i] = bound == null ? 0 : Math.max(1, bound.rowsInPassingBlocks());
+            all += rows[i];
+        }
+        boolean atHand = true;
+        for (int i = 0; i < rows.length && all <= mostRows; i++) {
+            Slice slice = slices.get(i);
+            atHand &= rows[i] == 0 || slice.part().columns().get(column).codesForFew(slice.to(), (int) rows[i]) != null;
+        }
+        return all <= mostRows && atHand;
+    }
+
     /** An index's first scans come together. In one order they would all wait, part after part, for the one that builds. */
     private static Iterable<Slice> busyOnesLast(List<Slice> slices) {
         List<Slice> busy = new ArrayList<>(0);

@@ -1,13 +1,13 @@
 package io.cutline.core.expr.aggregate;
 
-import io.cutline.core.expr.value.AbbreviatedKeys;
-import io.cutline.core.data.Vector;
+import io.cutline.core.data.Decimals;
 import io.cutline.core.data.DoubleVector;
 import io.cutline.core.data.ObjectVector;
-import io.cutline.core.data.Decimals;
-import java.util.Arrays;
+import io.cutline.core.data.Vector;
 import io.cutline.core.expr.AggregateCall;
+import io.cutline.core.expr.value.AbbreviatedKeys;
 import io.cutline.core.expr.value.Values;
+import java.util.Arrays;
 
 /** {@code min} and {@code max} of the types that are not stored as longs. */
 final class BoxedExtreme extends BoxedAccumulator {

@@ -1,15 +1,14 @@
 package io.cutline.core.expr.aggregate;
 
-import io.cutline.core.data.DoubleVector;
-import io.cutline.core.data.ObjectVector;
-import io.cutline.core.data.Decimals;
-import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
 import io.cutline.core.data.Batch;
+import io.cutline.core.data.Decimals;
+import io.cutline.core.data.DoubleVector;
 import io.cutline.core.data.LongVector;
+import io.cutline.core.data.ObjectVector;
 import io.cutline.core.data.SqlArray;
 import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
@@ -18,6 +17,7 @@ import io.cutline.core.expr.AggregateCall.Kind;
 import io.cutline.core.expr.SortKey;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
