@@ -29,8 +29,8 @@ step_start() { bin/cutline cluster start --dir "$dir" --nodes "$nodes" --heap "$
 step_stop() { bin/cutline cluster stop --dir "$dir"; }
 
 step_load() {
-  bench --profile full --order-shards "$shards" --replicas 0 --create-only \
-    --groups "orders=$(((shards + 1) / 2)),suppliers=16,buyers=8"
+  bench --profile "${PROFILE:-full}" --order-shards "$shards" --replicas 0 --create-only \
+    --groups "orders=$(((shards + 1) / 2)),suppliers=16,buyers=4"
   for ((node = 0; node < nodes; node++)); do
     CUTLINE_TOOL_OPTS="-Xmx2g -XX:+UseParallelGC" bin/cutline bench fill --records "$dir/bench" --node "n$node" \
       --http "127.0.0.1:$((port + 1 + 3 * node))" --sql "127.0.0.1:$((port + 3 * node))" | tail -1 &

@@ -17,6 +17,9 @@ public record Profile(
     public static final Profile SLICE = new Profile("slice", 33_000_000, 4, 3_750_000, 4, 0, 0);
     public static final Profile FULL = full(480);
 
+    /** Shards of the real size, but half as many of each index. */
+    public static final Profile HALF = new Profile("half", full(240).orders, 240, 30_000_000, 32, 10_000_000, 4);
+
     private static final int ORDERS_PER_BUYER = 200;
 
     /** So many of Harborline's 480 shards of orders, with all its suppliers and buyers. */
@@ -30,7 +33,7 @@ public record Profile(
     /** So many of the shards of orders, each as large as before, with all the suppliers and buyers. */
     public Profile withOrderShards(int shards) {
         if (isFull()) {
-            return full(shards);
+            return new Profile(name, full(shards).orders, shards, suppliers, supplierShards, buyers, buyerShards);
         }
         if (shards < 1 || shards > orderShards) {
             throw new IllegalArgumentException("expected 1 to " + orderShards + " shards of orders, not " + shards);
@@ -52,14 +55,14 @@ public record Profile(
         if (slash >= 0) {
             return parse(text.substring(0, slash)).withOrderShards(Integer.parseInt(text.substring(slash + 1)));
         }
-        return Stream.of(SMALL, STANDARD, LARGE, EXPLOSION, SLICE, FULL)
+        return Stream.of(SMALL, STANDARD, LARGE, EXPLOSION, SLICE, FULL, HALF)
                 .filter(profile -> profile.name.equalsIgnoreCase(text))
                 .findAny()
                 .orElseThrow(() -> new IllegalArgumentException("there is no profile " + text));
     }
 
     public boolean isFull() {
-        return name.equals(FULL.name);
+        return name.equals(FULL.name) || name.equals(HALF.name);
     }
 
     public List<Table> tables() {
