@@ -85,6 +85,10 @@ public enum NodeSetting {
             Kind.oneOf("auto", "on", "off", "random"),
             "auto",
             "For tests: `on` and `random` send every join that can go by a join index to one, and `off` none."),
+    STORED_SUMS(
+            Kind.oneOf("on", "off"),
+            "on",
+            "With `off`, join indices keep no sums, and totals read every row that they count."),
     SLOW_QUERY(Kind.TIME, "1s", "A query that takes longer is written to the log."),
     /**
      * {@code statements} gains a record of who read what. It is off because it puts every query's constants on disk,

@@ -1,5 +1,6 @@
 package io.cutline.joinindex.build;
 
+import io.cutline.core.settings.NodeSetting;
 import io.cutline.joinindex.slab.Aids;
 import io.cutline.joinindex.slab.Stored;
 import io.cutline.shard.column.ColumnCache;
@@ -33,7 +34,7 @@ final class WantedColumns implements AidWishes {
     private final Map<SharedField, Long> highest = new ConcurrentHashMap<>();
     private final Map<KeyTranslator, Long> linked = new ConcurrentHashMap<>();
 
-    private final WantedSums summed = new WantedSums();
+    private final WantedSums summed = new WantedSums(NodeSetting.STORED_SUMS.choice().equals("on"));
 
     /** Those that were too wide, each with the tick at which that was found. */
     private final Map<SharedField, Long> refused = new ConcurrentHashMap<>();

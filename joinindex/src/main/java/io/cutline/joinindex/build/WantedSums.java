@@ -30,6 +30,7 @@ final class WantedSums {
 
     private volatile Set<Aids.Summed> chosen = Set.of();
 
+    private final boolean allowed;
     private long refusedUntilTick;
 
     private static final class Use {
@@ -38,8 +39,13 @@ final class WantedSums {
         boolean isChosen;
     }
 
+    /** @param allowed false if it is never to choose any */
+    WantedSums(boolean allowed) {
+        this.allowed = allowed;
+    }
+
     synchronized void ask(Optional<SharedField> by, List<SharedField> fields, long tick) {
-        if (tick < refusedUntilTick) {
+        if (!allowed || tick < refusedUntilTick) {
             return;
         }
         Map<Optional<SharedField>, Use> own = uses.computeIfAbsent(by, _ -> new HashMap<>());
