@@ -1,5 +1,7 @@
 package io.cutline.joinindex.scan;
 
+import io.cutline.joinindex.slab.SlabView;
+import java.util.function.IntPredicate;
 import io.cutline.joinindex.slab.MaskTest;
 import io.cutline.joinindex.slab.Stored;
 import io.cutline.shard.Scanner;
@@ -80,6 +82,13 @@ final class BestRuns extends IntroSelector {
     boolean mayWant(SlabRows run) {
         bound = ranking.ofBound(sink.bound());
         return ranking.ofColumn(run.codes(field)) >= bound;
+    }
+
+    /** Passes the zones of a tail that may have a row within the bound, as that moves. */
+    IntPredicate withinBound(SlabView slab, Stored column) {
+        return ranking.descending()
+                ? slab.zonesWithin(column, () -> bound, () -> Long.MAX_VALUE)
+                : slab.zonesWithin(column, () -> Long.MIN_VALUE, () -> ~bound);
     }
 
     /** A test that clears a run's rows as the bound passes them, where the run can test their codes by masks. */

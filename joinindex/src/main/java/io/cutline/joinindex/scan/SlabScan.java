@@ -1,5 +1,6 @@
 package io.cutline.joinindex.scan;
 
+import java.util.function.IntPredicate;
 import io.cutline.core.cpu.Effort;
 import io.cutline.core.expr.SortKey;
 import io.cutline.core.memory.MemoryAccount;
@@ -98,13 +99,19 @@ final class SlabScan {
         SharedField field = query.fields().apply(sort.get().column());
         BestRuns best = new BestRuns(field, Ranking.of(sort.get()), further, output, sink);
         // Sorts mostly ask for the newest rows, so the tails' bound often spares whole runs.
-        if (!work.stream().allMatch(each -> tail(each.slab(), each.wanted(), best::add)) || !best.send()) {
+        Stored column = projected.columns().get(field);
+        for (Work each : work) {
+            if (!tail(each.slab(), each.wanted(), best.withinBound(each.slab(), column), best::add)) {
+                return false;
+            }
+        }
+        if (!best.send()) {
             return false;
         }
         for (Work each : work) {
             SlabRows run = runOf(each.slab(), each.wanted());
             if (best.mayWant(run) && bind(run, true)) {
-                maskTests.addFirst(best.withinBound(run, projected.columns().get(field)));
+                maskTests.addFirst(best.withinBound(run, column));
                 if (!probe.run(run.slab, run.wanted, maskTests, detail(), passing(run, best::add))) {
                     return false;
                 }
@@ -130,8 +137,12 @@ final class SlabScan {
     }
 
     private boolean tail(SlabView slab, Wanted wanted, Matches out) {
+        return tail(slab, wanted, _ -> true, out);
+    }
+
+    private boolean tail(SlabView slab, Wanted wanted, IntPredicate zones, Matches out) {
         SlabRows tail = new SlabRows(slab, slab.tailRows(), wanted, projected.columns());
-        return !bind(tail, false) || probe.tail(slab, wanted, passing(tail, out));
+        return !bind(tail, false) || probe.tail(slab, wanted, zones, passing(tail, out));
     }
 
     private boolean give(Work work, SlabOutput output) {

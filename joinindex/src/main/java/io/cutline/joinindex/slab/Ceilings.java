@@ -1,9 +1,11 @@
 package io.cutline.joinindex.slab;
 
+import io.cutline.shard.column.CodeReader;
+import org.apache.lucene.internal.hppc.IntDoubleHashMap;
 import java.lang.foreign.MemorySegment;
 
 /**
- * For each slot of a run, a bound on the sum of a column over any of its rows, or on their count. It is a <i>level</i> in one byte. A
+ * For each slot of a run and its tail, a bound on the sum of a column over any of its rows, or on their count. It is a <i>level</i> in one byte. A
  * search for the largest groups passes over the slots, and the whole blocks, whose bounds are too low.
  *
  * <p>Only positive values count, so no filter and no ended row can raise a sum above it. Nothing bounds a slot that has a NULL, since a
@@ -12,6 +14,10 @@ import java.lang.foreign.MemorySegment;
 final class Ceilings {
     static final int UNBOUNDED = 255;
     private static final int LEVELS_PER_DOUBLING = 4;
+    private static final int BYTES_PER_TAIL_ROW = 24;
+
+    /** Makes up for what an addition of doubles may lose. */
+    private static final double ROUNDING_UP = 1 + 0x1p-50;
     private static final long LOW_BIT_OF_EACH_BYTE = 0x0101010101010101L;
     private static final long EVEN_BYTES = 0x00FF00FF00FF00FFL;
 
@@ -29,14 +35,25 @@ final class Ceilings {
     /** By block, the highest of its levels. */
     private final byte[] highest;
 
-    private Ceilings(MemorySegment levels, int blocks) {
+    /** Null for counts of rows. */
+    private final Stored column;
+
+    /** For each slot that has rows in the tail, a bound on the sum of all its rows. */
+    private final IntDoubleHashMap withTail = new IntDoubleHashMap(0);
+
+    /** The levels cover so many of the tail's first rows. */
+    private volatile int tailRows;
+
+    private Ceilings(Stored column, MemorySegment levels, int blocks) {
+        this.column = column;
         this.levels = levels;
         highest = new byte[blocks];
     }
 
-    /** @param column null for counts of rows */
-    static Ceilings of(PackedColumn column, Run run, Runnable checkpoint) {
-        Ceilings made = new Ceilings(run.memory().allocate((long) Long.SIZE * run.blocks()), run.blocks());
+    /** @param ranked null for counts of rows */
+    static Ceilings of(Stored ranked, Run run, Runnable checkpoint) {
+        PackedColumn column = ranked == null ? null : run.table().codes(ranked);
+        Ceilings made = new Ceilings(ranked, run.memory().allocate((long) Long.SIZE * run.blocks()), run.blocks());
         for (int block = 0; block < run.blocks(); block++) {
             if (block % Long.SIZE == 0) {
                 checkpoint.run();
@@ -55,6 +72,45 @@ final class Ceilings {
             }
         }
         return made;
+    }
+
+    /** Raises the levels to cover the rows of the run's tail too, apart from those of slots beyond its {@link #blocks}. */
+    void cover(LooseRows tail) {
+        if (tailRows < tail.size()) {
+            raise(tail);
+        }
+    }
+
+    /** A level only rises, so whoever reads one meanwhile still has a bound for an earlier tail. */
+    private synchronized void raise(LooseRows tail) {
+        CodeReader codes = column == null ? null : tail.codes(column);
+        int[] one = new int[1];
+        long[] value = {1};
+        for (int row = tailRows; row < tail.size(); row++) {
+            int slot = tail.keys()[row];
+            if (slot >>> 6 < blocks()) {
+                one[0] = row;
+                if (codes != null) {
+                    codes.read(one, 1, value, 0);
+                }
+                int level = Byte.toUnsignedInt(levels.get(Layouts.BYTE, slot));
+                boolean unbounded = level == UNBOUNDED || (column != null && (codes == null || codes.isNull(row)));
+                double before = unbounded ? Double.POSITIVE_INFINITY : withTail.getOrDefault(slot, SUMS[level]);
+                double sum = (before + Math.max(0, value[0])) * ROUNDING_UP;
+                withTail.put(slot, sum);
+                set(slot >>> 6, slot & 63, Math.max(level, sum < 0x1p62 ? levelOf((long) sum) : UNBOUNDED));
+            }
+        }
+        tailRows = Math.max(tailRows, tail.size());
+    }
+
+    int blocks() {
+        return highest.length;
+    }
+
+    /** About what it takes of the heap for the tail. */
+    long tailBytes() {
+        return (long) BYTES_PER_TAIL_ROW * tailRows;
     }
 
     private void set(int block, int bit, int level) {

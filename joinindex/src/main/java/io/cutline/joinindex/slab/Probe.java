@@ -1,5 +1,6 @@
 package io.cutline.joinindex.slab;
 
+import java.util.function.IntPredicate;
 import io.cutline.core.cpu.Effort;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -103,8 +104,13 @@ public final class Probe {
 
     /** Gives the rows of the tail. Stops, and gives false, once the taker has. */
     public boolean tail(SlabView view, Wanted sought, Matches taker) {
+        return tail(view, sought, _ -> true, taker);
+    }
+
+    /** The same, but it may leave out the rows of the {@linkplain SlabView#zonesWithin zones} that fail a test. */
+    public boolean tail(SlabView view, Wanted sought, IntPredicate zones, Matches taker) {
         return view.tail.size() == 0
-                || tailProbe.find(view, sought, (found, theirs, size) -> {
+                || tailProbe.find(view, sought, zones, (found, theirs, size) -> {
                     visited += size;
                     return taker.accept(found, theirs, size);
                 });

@@ -156,6 +156,11 @@ final class Run {
         return Iterables.getFirst(ceilings.values(), null);
     }
 
+    /** What its aids take of the heap for the rows of its tail. */
+    long tailBytes() {
+        return ceilings.values().stream().mapToLong(Ceilings::tailBytes).sum();
+    }
+
     private boolean lacksCeilings(Optional<Stored> column) {
         return !ceilings.containsKey(column) && (column.isEmpty() || table.codes(column.get()) != null);
     }
@@ -207,7 +212,7 @@ final class Run {
         }
         for (Optional<Stored> column : aids.ranked()) {
             if (lacksCeilings(column)) {
-                ceilings.put(column, Ceilings.of(column.map(table::codes).orElse(null), this, checkpoint));
+                ceilings.put(column, Ceilings.of(column.orElse(null), this, checkpoint));
             }
         }
         for (Link link : aids.links()) {

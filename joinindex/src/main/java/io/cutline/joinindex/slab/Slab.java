@@ -1,5 +1,7 @@
 package io.cutline.joinindex.slab;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -21,6 +23,7 @@ final class Slab {
     /** For a row of the tail, the one before with its name. A row may be here for its key's home and copy, and for slots that it has left. */
     private final IntIntHashMap namesakes = new IntIntHashMap();
 
+    private final Map<Stored, TailZones> zones = new ConcurrentHashMap<>();
     private final BitSet present;
 
     private volatile LooseRows published;
@@ -51,7 +54,7 @@ final class Slab {
     }
 
     SlabView view() {
-        return new SlabView(run, runEnds, published, tailEnds, chains);
+        return new SlabView(run, runEnds, published, tailEnds, chains, zones);
     }
 
     /** Which slots have rows now, or had until they were vacated. */
@@ -116,7 +119,7 @@ final class Slab {
 
     long heapBytes() {
         LooseRows added = published;
-        return runEnds.bytes()
+        return run.tailBytes() + runEnds.bytes()
                 + tailEnds.bytes()
                 + added.bytes()
                 + chains.bytes()

@@ -1,5 +1,9 @@
 package io.cutline.joinindex.slab;
 
+import java.util.function.LongSupplier;
+import java.util.function.IntPredicate;
+import java.util.Map;
+
 /** A slab with all the writes that it had followed at some moment. Any thread may read it. */
 public final class SlabView {
     final Run run;
@@ -10,7 +14,11 @@ public final class SlabView {
     /** They have all the rows of the tail, and perhaps later ones. */
     final TailChains chains;
 
-    SlabView(Run run, Ends runEnds, LooseRows tail, Ends tailEnds, TailChains chains) {
+    /** Its slab's, by column. */
+    private final Map<Stored, TailZones> zones;
+
+    SlabView(Run run, Ends runEnds, LooseRows tail, Ends tailEnds, TailChains chains, Map<Stored, TailZones> zones) {
+        this.zones = zones;
         this.run = run;
         this.runEnds = runEnds;
         this.tail = tail;
@@ -30,6 +38,13 @@ public final class SlabView {
     public MaskTest between(Stored column, long low, long high, boolean negated) {
         Planes planes = run.planes(column);
         return planes == null ? null : planes.between(low, high, negated);
+    }
+
+    /** Passes each zone of the tail that may have a NULL, or a code from one to another. It reads both afresh for each zone. */
+    public IntPredicate zonesWithin(Stored column, LongSupplier low, LongSupplier high) {
+        TailZones.Extremes extremes =
+                zones.computeIfAbsent(column, _ -> new TailZones()).through(tail.codes(column), tail.size());
+        return zone -> extremes.mayHave(zone, low.getAsLong(), high.getAsLong());
     }
 
     /** How many rows have been added or ended since the run was written. */

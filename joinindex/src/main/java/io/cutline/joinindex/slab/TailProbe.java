@@ -1,11 +1,18 @@
 package io.cutline.joinindex.slab;
 
+import org.apache.lucene.util.ArrayUtil;
+import java.util.function.IntPredicate;
+import io.cutline.core.knob.Knob;
 import io.cutline.core.cpu.Effort;
 import java.lang.invoke.VarHandle;
 
-/** Finds the rows of some members in a tail. It follows many {@link TailChains} in step, so that their cache misses overlap. For one thread. */
+/**
+ * Finds the rows of some members in a tail. It follows many {@link TailChains} in step, so that their cache misses overlap,
+ * or makes a {@link TailSweep} if they are very many. For one thread.
+ */
 final class TailProbe {
-    private static final int ENTRIES_AT_ONCE = 128;
+    /** To follow one chain costs about as much as to sweep so many rows. */
+    private static final Knob ROWS_PER_CHAIN = new Knob("tail_probe.rows_per_chain", 48, 0);
     private static final int CHAINS_AT_ONCE = 256;
 
     private final Sight sight;
@@ -14,7 +21,10 @@ final class TailProbe {
     private final long[] fetched = new long[2 * CHAINS_AT_ONCE];
     private int count;
 
-    private final long[] hits = new long[ENTRIES_AT_ONCE];
+    private final TailSweep sweep = new TailSweep();
+
+    /** By entry, the slots that are wanted and have rows here. */
+    private long[] hits = {};
 
     // For each chain that is being followed: its member, that one's slot, and the next row plus one.
     private final int[] members = new int[CHAINS_AT_ONCE];
@@ -33,30 +43,56 @@ final class TailProbe {
         this.handles = handles;
     }
 
-    /** Stops, and gives false, once the taker has. */
-    boolean find(SlabView view, Wanted wanted, Probe.Matches taker) {
+    /**
+     * Stops, and gives false, once the taker has.
+     *
+     * @param zones the rows of those of the {@link TailZones} that fail this may be left out
+     */
+    boolean find(SlabView view, Wanted wanted, IntPredicate zones, Probe.Matches taker) {
         slab = view;
         out = taker;
         more = true;
         count = 0;
-        long[] withRows = view.chains.withRows();
-        int chains = 0;
-        for (int first = 0; first < wanted.count && more; first += ENTRIES_AT_ONCE) {
-            int some = Math.min(ENTRIES_AT_ONCE, wanted.count - first);
-            for (int i = 0; i < some; i++) {
-                hits[i] = withRows[Math.min(wanted.blocks[first + i], withRows.length - 1)];
-            }
-            for (int i = 0; i < some; i++) {
-                long hit = hits[i] & wanted.open(first + i);
-                if (hit != 0) {
-                    chains = begin(first + i, wanted.blocks[first + i], hit, chains);
-                }
-            }
-            Effort.spend(Integer.BYTES * (long) some);
+        long chains = findHits(wanted);
+        if (chains * ROWS_PER_CHAIN.value() >= view.tail.size()) {
+            sweep.run(view.tail, wanted, hits, zones, this::take);
+        } else if (chains > 0) {
+            followAll(wanted);
         }
-        follow(chains);
         give();
         return more;
+    }
+
+    /** Counts the members that have rows here. */
+    private long findHits(Wanted wanted) {
+        long[] withRows = slab.chains.withRows();
+        hits = ArrayUtil.growNoCopy(hits, wanted.count);
+        long members = 0;
+        for (int entry = 0; entry < wanted.count; entry++) {
+            hits[entry] = withRows[Math.min(wanted.blocks[entry], withRows.length - 1)] & wanted.open(entry);
+            members += Long.bitCount(hits[entry]);
+        }
+        Effort.spend(Integer.BYTES * (long) wanted.count);
+        return members;
+    }
+
+    private boolean take(int row, int handle) {
+        rows[count] = row;
+        handles[count++] = handle;
+        if (count == CHAINS_AT_ONCE) {
+            give();
+        }
+        return more;
+    }
+
+    private void followAll(Wanted wanted) {
+        int chains = 0;
+        for (int entry = 0; entry < wanted.count && more; entry++) {
+            if (hits[entry] != 0) {
+                chains = begin(entry, wanted.blocks[entry], hits[entry], chains);
+            }
+        }
+        follow(chains);
     }
 
     /** Adds some slots of an entry to so many chains, and says how many there are then. */

@@ -152,6 +152,10 @@ public final class Wanted {
         }
     }
 
+    int blockLimit() {
+        return blockLimit;
+    }
+
     /** The slots of an entry whose rows are still wanted. */
     long open(int entry) {
         return done == null ? slots[entry] : slots[entry] & ~done[entry];
@@ -302,11 +306,12 @@ public final class Wanted {
         if (ceilings == null || sum < 0) {
             return this;
         }
+        ceilings.cover(slab.tail);
         long[] may = new long[count];
         ceilings.reaching(blocks, count, Ceilings.leastLevelAbove(sum), may);
         long[] inTail = slab.chains.withRows();
         for (int entry = 0; entry < count; entry++) {
-            may[entry] |= inTail[Math.min(blocks[entry], inTail.length - 1)];
+            may[entry] |= blocks[entry] < ceilings.blocks() ? 0 : inTail[Math.min(blocks[entry], inTail.length - 1)];
         }
         for (int first = 0, end; first < count; first = end) {
             end = endOfBlock(first);
