@@ -1,5 +1,6 @@
 package io.cutline.joinindex.slab;
 
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.Map;
 import java.util.Arrays;
@@ -31,6 +32,9 @@ final class Slab {
 
     /** The round in which it was written. */
     volatile int firstRound;
+
+    /** About how many writes scans have had to read apart, which a new run would have spared them. */
+    final AtomicLong detours = new AtomicLong();
 
     Slab(Run run, List<Stored> columns) {
         this.run = run;

@@ -49,6 +49,14 @@ public final class Slabs implements AutoCloseable {
     private static final int SLOTS_PER_WORN_IN_BURST = 64;
     private static final Knob FEW_WORN_SLOTS = new Knob("slabs.few_worn_slots", 64, 1);
 
+    /** Whatever the shares above, a slab is written afresh once that costs no more than scans have lost to its disorder. */
+    private static final Knob DETOURS_PER_ROW = new Knob("slabs.detours_per_row", 12, 1);
+
+    private static final Knob ROWS_OF_ANY_REWRITE = new Knob("slabs.rows_of_any_rewrite", 1 << 14, 1);
+
+    /** It leaves a hole and a pointer, which a scan pays more for than for a row. */
+    private static final int WRITES_PER_WORN_SLOT = 8;
+
     /** Keys stop moving into a slab until it has been merged, once their rows take one part in this many of the budget for columns. */
     private static final int MOVED_SHARE = 32;
 
@@ -228,6 +236,9 @@ public final class Slabs implements AutoCloseable {
                     return false;
                 }
                 views[slab] = view;
+                slabs.get(slab).detours.addAndGet(disorderOf(slab, view)
+                        * sought.of(slab).members()
+                        / Math.max(1, homes.slots(slab).size()));
             }
         }
         return true;
@@ -259,10 +270,33 @@ public final class Slabs implements AutoCloseable {
                 ? slots / SLOTS_PER_WORN
                 : Math.min(slots / FEW_SLOTS_PER_WORN, MANY_WORN_SLOTS + slots / SLOTS_PER_WORN_IN_BURST);
         return homes.wear(number) >= FEW_WORN_SLOTS.value() + worn
+                || (hasCostRewrites(slab, 1) && isMendable(number, view, rewrite))
                 || !slab.columns().equals(rewrite.columns())
                 || hasStrangers(slab, rewrite.settled())
                 || (view.writes() >= allowed
                         && view.writesThrough(rewrite.settled()) >= Math.max(allowed, view.writes() / 4));
+    }
+
+    /** In writes. */
+    private long disorderOf(int number, SlabView view) {
+        return view.writes() + (long) WRITES_PER_WORN_SLOT * homes.wear(number);
+    }
+
+    /** Whether its disorder has cost scans as much as so many new runs would have. */
+    private static boolean hasCostRewrites(Slab slab, int rewrites) {
+        return slab.detours.get()
+                >= (long) rewrites * DETOURS_PER_ROW.value() * (slab.run().table().size() + ROWS_OF_ANY_REWRITE.value());
+    }
+
+    /** Whether a new run would end most of its disorder. */
+    private boolean isMendable(int number, SlabView view, Rewrite rewrite) {
+        long disorder = disorderOf(number, view);
+        return disorder >= FEW_WRITES && 2L * (view.writes() - view.writesThrough(rewrite.settled())) <= disorder;
+    }
+
+    /** Whether some slab has long been worth rewriting. Then the cores are busy because it has not been, and it must not wait for them. */
+    public boolean isCostly() {
+        return written().anyMatch(slab -> hasCostRewrites(slab, 2));
     }
 
     private synchronized boolean hasStrangers(Slab slab, Sight members) {

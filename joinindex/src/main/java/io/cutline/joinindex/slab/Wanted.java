@@ -29,6 +29,9 @@ public final class Wanted {
     /** By entry, the members whose rows are not wanted, or not any more. Null while there are none. */
     private long[] done;
 
+    /** How many were added. */
+    private long members;
+
     private final Slots keys;
 
     private final boolean keepsPlaces;
@@ -49,6 +52,7 @@ public final class Wanted {
 
     /** Gives how many more bytes it takes. */
     int add(int block, long some, int code, int firstPlace) {
+        members += Long.bitCount(some);
         int last = lastOfBlock == null || block >= lastOfBlock.length ? -1 : lastOfBlock[block] - 1;
         if (last >= 0 && codes[last] == code && (slots[last] & some) == 0) {
             slots[last] |= some;
@@ -150,6 +154,10 @@ public final class Wanted {
         for (int entry = 0; done != null && entry < count; entry++) {
             done[positions[entry]] = before.done[entry];
         }
+    }
+
+    long members() {
+        return members;
     }
 
     int blockLimit() {
