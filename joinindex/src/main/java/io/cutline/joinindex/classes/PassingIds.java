@@ -63,6 +63,6 @@ record PassingIds(BitSet ids, ClassTagger tagger, int[][] digits) {
 
     /** {@link PassingClasses#NO_TAG} for any other class, and for {@link KeyClasses#NONE}. */
     int tagOf(int id) {
-        return id != KeyClasses.NONE && ids.get(id) ? tagger.tagOf(digits, id) : PassingClasses.NO_TAG;
+        return id != KeyClasses.NONE && ids.get(id) ? tagger.tagOfPassing(digits, id) : PassingClasses.NO_TAG;
     }
 }

@@ -207,7 +207,7 @@ final class IndexedJoin implements JoinScanner {
         return learnt.choice().isPresent()
                 ? Optional.empty()
                 : Optional.of(new Sought(scope.slabs().homes(), Sought.Care.NONE, false, charge)
-                        .addHomesOf(joins.getFirst(), learnt.numbers(), from, to, verdicts));
+                        .addHomesOf(joins.getFirst(), learnt.numbers(), from, to, verdicts, scope.numbers()));
     }
 
     /** The members of one of the joins, from one place up to another. Empty if they are classes that these homes cannot serve. */

@@ -1,5 +1,6 @@
 package io.cutline.joinindex.slab;
 
+import java.util.function.IntUnaryOperator;
 import io.cutline.core.knob.Knob;
 import java.util.Arrays;
 import org.apache.lucene.internal.hppc.IntArrayList;
@@ -9,7 +10,9 @@ import org.apache.lucene.util.ArrayUtil;
 
 /** The classes of one slab's slots. A <i>cell</i> is a stretch of slots of one class. Its {@link Listing} says who may change it. */
 final class Cells {
-    /** Fewer rows are as soon read. */
+    private static final int CELLS_AT_ONCE = 256;
+
+ /** Fewer rows are as soon read. */
     private static final Knob LEAST_ROWS_OF_SECTION = new Knob("cells.least_rows_of_section", 96, 1);
 
     /** The slots that stand for a member. */
@@ -27,18 +30,14 @@ final class Cells {
     // The classes that have a cell, and the words of that set which are not 0.
     private final GrowingBits present = new GrowingBits();
     private final IntArrayList presentWords = new IntArrayList();
-    private final IntIntHashMap lastCellOfClass = new IntIntHashMap();
+    private int distinctClasses;
 
-    /** By cell, the one before of its class, or -1. */
-    private int[] earlierOfClass = {};
+ Partners partners = Partners.NONE;
 
     /** How many slots a scan reads apart, or passes over, that it would not if the slab were sorted afresh. */
     int wear;
 
-    /** Takes the stretches of slots that some classes have. */
-    interface Stretches {
-        void accept(int from, int to, int tag);
-    }
+    
 
     /** Gives a slot, which is later than all so far, to a member of this class. Any slots between join the cell before. */
     void list(int slot, int ofClass, boolean isPointer) {
@@ -47,9 +46,7 @@ final class Cells {
             classes = ArrayUtil.grow(classes, count + 1);
             starts = ArrayUtil.grow(starts, count + 2);
             starts[count] = slot;
-            earlierOfClass = ArrayUtil.grow(earlierOfClass, count + 1);
-            earlierOfClass[count] = lastCellOfClass.getOrDefault(ofClass, -1);
-            lastCellOfClass.put(ofClass, count);
+            
             classes[count++] = ofClass;
             notePresent(ofClass);
         }
@@ -65,7 +62,8 @@ final class Cells {
             presentWords.add(ofClass >>> 6);
         }
 
-        present.add(ofClass);
+        distinctClasses += present.has(ofClass) ? 0 : 1;
+ present.add(ofClass);
     }
 
     void unlist(int slot) {
@@ -78,7 +76,7 @@ final class Cells {
     }
 
     int distinctClasses() {
-        return lastCellOfClass.size();
+        return distinctClasses;
     }
 
     boolean has(int ofClass) {
@@ -113,36 +111,50 @@ final class Cells {
         return sections.toArray();
     }
 
-    /** Gives the cells of the classes that pass in rising order, and neighbours with one tag as one. */
-    void forEach(GrowingBits passing, ClassChoice.Resolved choice, Stretches out) {
-        LongArrayList chosen = new LongArrayList(0);
-        for (int i = 0; i < presentWords.size(); i++) {
-            int word = presentWords.get(i);
-            for (long left = present.word(word) & passing.word(word); left != 0; left &= left - 1) {
-                int ofClass = word << 6 | Long.numberOfTrailingZeros(left);
-                int tag = choice.tagOfClass().applyAsInt(ofClass);
-                // Each link leads back, even if a change is under way.
-                for (int cell = lastCellOfClass.get(ofClass);
-                        cell >= 0;
-                        cell = Math.min(earlierOfClass[cell], cell - 1)) {
-                    chosen.add((long) cell << Integer.SIZE | tag);
-                }
-            }
+    /**
+     * Adds the cells of the classes that pass in rising order, each as its first slot, the one after its last, and its tag. Neighbours with
+     * one tag are one. To read every cell's class in turn costs less than a cache miss for each that passes.
+     */
+    void choose(long[] passing, IntUnaryOperator tagOfClass, IntArrayList into) {
+        if (!hasAny(passing)) {
+            return;
         }
-        chosen.sort();
-        for (int first = 0, next; first < chosen.size(); first = next) {
-            next = first + 1;
-            while (next < chosen.size() && chosen.get(next) == chosen.get(next - 1) + (1L << Integer.SIZE)) {
-                next++;
+        int[] ofCell = classes;
+        int[] chosen = new int[CELLS_AT_ONCE];
+        int end = -1;
+        for (int first = 0; first < count; first += CELLS_AT_ONCE) {
+            int found = 0;
+            for (int cell = first, last = Math.min(count, first + CELLS_AT_ONCE); cell < last; cell++) {
+                int word = ofCell[cell] >>> 6;
+                chosen[found] = cell;
+                found += word < passing.length ? (int) (passing[word] >>> ofCell[cell]) & 1 : 0;
             }
-            int cell = (int) (chosen.get(first) >>> Integer.SIZE);
-            out.accept(starts[cell], starts[cell + next - first], (int) chosen.get(first));
+            for (int i = 0; i < found; i++) {
+                int cell = chosen[i];
+                int tag = tagOfClass.applyAsInt(ofCell[cell]);
+                if (starts[cell] == end && into.get(into.size() - 1) == tag) {
+                    into.set(into.size() - 2, starts[cell + 1]);
+                } else {
+                    into.add(starts[cell], starts[cell + 1]);
+                    into.add(tag);
+                }
+                end = starts[cell + 1];
+            }
         }
     }
 
+    private boolean hasAny(long[] passing) {
+        for (int i = 0; i < presentWords.size(); i++) {
+            int word = presentWords.get(i);
+            if (word < passing.length && passing[word] != 0 && (passing[word] & present.word(word)) != 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     long bytes() {
-        return 4L * (starts.length + classes.length + earlierOfClass.length)
-                + lastCellOfClass.ramBytesUsed()
+        return 4L * (starts.length + classes.length) + partners.bytes()
                 + listed.bytes()
                 + pointers.bytes()
                 + present.bytes();

@@ -34,8 +34,10 @@ public final class HighestValues {
     /** By slab, what stands for the run that it last read. Null until it has read one. */
     private final AtomicReferenceArray<Object> runs;
 
+ private final NumberedGrades byNumber = new NumberedGrades(id -> byteOf(id < bounds.length ? bounds[id] : 0));
+
     /** Says of a key whether it has a row in some range. */
-    public record Verdicts(int[] bounds, int grade, boolean isOpenAbove) {
+    public record Verdicts(int[] bounds, NumberedGrades byNumber, int grade, boolean isOpenAbove) {
         /**
          * Keeps, in place, the ids that it cannot decide, and counts them.
          *
@@ -92,7 +94,7 @@ public final class HighestValues {
         }
         // A lower bound that is set meanwhile is of a run that this reader can see, or of one that then turns it away.
         return members.stream().allMatch(sight::has)
-                ? new Verdicts(bounds, gradeOf(range.low()), range.high() == Long.MAX_VALUE)
+                ? new Verdicts(bounds, byNumber, gradeOf(range.low()), range.high() == Long.MAX_VALUE)
                 : null;
     }
 
@@ -114,13 +116,26 @@ public final class HighestValues {
             bounds = ArrayUtil.grow(bounds, id + 1);
         }
         int[] all = bounds;
-        all[id] = Math.max(all[id] >>> GRADE_BITS, upper) << GRADE_BITS | Math.max(all[id] & TOP_GRADE, lower);
-    }
+        set(id, Math.max(all[id] >>> GRADE_BITS, upper) << GRADE_BITS | Math.max(all[id] & TOP_GRADE, lower));
+ }
+
+ private void set(int id, int both) {
+ int[] all = bounds;
+ int before = all[id];
+ all[id] = both;
+ if (before != both && byteOf(before) != byteOf(both)) {
+ byNumber.noteChange(id);
+ }
+ }
+
+ private static int byteOf(int both) {
+ return NumberedGrades.byteOf(both >>> GRADE_BITS, both & TOP_GRADE);
+ }
 
     void noteEnd(int id) {
         int[] all = bounds;
         if (id < all.length) {
-            all[id] &= ~TOP_GRADE;
+            set(id, all[id] & ~TOP_GRADE);
         }
     }
 
@@ -164,6 +179,6 @@ public final class HighestValues {
     }
 
     long bytes() {
-        return 4L * bounds.length;
+        return 4L * bounds.length + byNumber.bytes();
     }
 }

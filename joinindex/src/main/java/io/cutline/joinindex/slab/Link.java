@@ -41,7 +41,11 @@ public final class Link {
         return column;
     }
 
-    public Homes homes() {
+    Object identity() {
+ return identity;
+ }
+
+ public Homes homes() {
         return homes;
     }
 

@@ -1,5 +1,7 @@
 package io.cutline.joinindex.slab;
 
+import org.apache.lucene.internal.hppc.LongArrayList;
+import java.util.function.IntUnaryOperator;
 import io.cutline.shard.join.KeyIds;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -65,8 +67,27 @@ final class Listing {
                 listing.relist(id);
             }
         });
-        return Optional.of(listing);
-    }
+ for (int slab = 0; slab < homes.orderedSlabs(); slab++) {
+ checkpoint.run();
+ listing.cells[slab].partners = listing.partnersOf(slab, slot -> slot);
+ }
+ return Optional.of(listing);
+ }
+
+ /** @param moves gives the slot that each of the slab's is to be known by */
+ Partners partnersOf(int slab, IntUnaryOperator moves) {
+ LongArrayList all = new LongArrayList();
+ homes.slots(slab).copies.forEach(slot -> {
+ int own = homes.address(slab, slot);
+ int[] members = addressesOf(homes.slots(slab).id(slot));
+ if (members.length == 2 && (members[0] == own || members[1] == own)) {
+ int other = members[0] == own ? members[1] : members[0];
+ all.add((long) moves.applyAsInt(slot) << Integer.SIZE | cells[homes.slabOf(other)].classOf(homes.slotOf(other)));
+ }
+ });
+ long[] sorted = all.sort().toArray();
+ return new Partners(Halves.high(sorted), Halves.low(sorted));
+ }
 
     /** @param unlisted for each key with several members, the classes of those that have no slot yet */
     private void listSlots(int slab, BitSet done, IntObjectHashMap<IntArrayList> unlisted) {
@@ -174,8 +195,12 @@ final class Listing {
 
     /** Lists a key under the classes that it has now. Slots that have the right class stay, and those with rows first. */
     private void relist(int id) {
-        int[] wanted = classesOf(id);
-        BitSet served = new BitSet();
+        int copy = homes.copyOf(id);
+ if (isListed(copy)) {
+ cells[homes.slabOf(copy)].partners.forget(homes.slotOf(copy));
+ }
+ int[] wanted = classesOf(id);
+ BitSet served = new BitSet();
         IntArrayList kept = new IntArrayList();
         for (int address : addressesOf(id)) {
             Cells own = cells[homes.slabOf(address)];
@@ -321,20 +346,17 @@ final class Listing {
     /**
      * Adds a choice's members to what is sought. False if it is of other classes, or cannot say who they are.
      *
-     * @param atHome whether all the members of a key must be sought at its home
+     * @param together whether all the members of a key must be sought at one slot
      */
-    boolean find(ClassChoice choice, boolean atHome, Sought into) {
+    boolean find(ClassChoice choice, boolean together, Sought into) {
         Optional<ClassChoice.Resolved> resolved =
                 choice.classes().equals(classes) ? choice.resolve(folded) : Optional.empty();
         resolved.ifPresent(members -> {
-            GrowingBits passing = new GrowingBits(members.passing().toLongArray());
-            var finder = new Finder(exceptedAddresses(members.exceptedKeys()), atHome, into);
+            var finder = new ClassFinder(homes, members, exceptedAddresses(members.exceptedKeys()), together, into);
             for (int slab = 0; slab < cells.length; slab++) {
-                finder.find(slab, passing, members);
+                finder.find(slab, cells[slab]);
             }
-            for (int i = 0; i < members.memberKeys().length; i++) {
-                into.addMember(members.memberKeys()[i], members.memberTags()[i], 0);
-            }
+            finder.finish();
         });
         return resolved.isPresent();
     }
@@ -353,61 +375,6 @@ final class Listing {
         }
         all.add(Integer.MAX_VALUE);
         return all.sort().toArray();
-    }
-
-    /** Turns rising stretches into entries, without the slots of excepted keys. */
-    private final class Finder implements Cells.Stretches {
-        private final int[] excepted;
-        private final boolean atHome;
-        private final Sought into;
-        private int nextExcepted;
-        private int slab;
-
-        /** The slot and the tag of each member of the slab that is sought at its key's home. */
-        private final IntArrayList detours = new IntArrayList();
-
-        Finder(int[] excepted, boolean atHome, Sought into) {
-            this.excepted = excepted;
-            this.atHome = atHome;
-            this.into = into;
-        }
-
-        @Override
-        public void accept(int from, int to, int tag) {
-            Cells own = cells[slab];
-            Slots slots = homes.slots(slab);
-            for (int start = from, end; start < to; start = end) {
-                int block = start >>> 6;
-                end = Math.min(to, (block + 1) << 6);
-                long chosen = own.listed.word(block) & -1L << start & -1L >>> -end;
-                for (int first = homes.address(slab, start), last = first + (end - start - 1);
-                        excepted[nextExcepted] <= last;
-                        nextExcepted++) {
-                    chosen &= excepted[nextExcepted] < first ? -1 : ~(1L << excepted[nextExcepted]);
-                }
-                long elsewhere = chosen & (own.pointers.word(block) | (atHome ? slots.copies.word(block) : 0));
-                if (chosen != elsewhere) {
-                    into.addSlots(slab, block, chosen & ~elsewhere, tag);
-                }
-                for (; elsewhere != 0; elsewhere &= elsewhere - 1) {
-                    detours.add(block << 6 | Long.numberOfTrailingZeros(elsewhere), tag);
-                }
-            }
-        }
-
-        void find(int inSlab, GrowingBits passing, ClassChoice.Resolved members) {
-            slab = inSlab;
-            cells[slab].forEach(passing, members, this);
-            // In a loop of its own, where the cache misses overlap.
-            Slots slots = homes.slots(slab);
-            for (int i = 0; i < detours.size(); i += 2) {
-                detours.buffer[i] = slots.id(detours.buffer[i]);
-            }
-            for (int i = 0; i < detours.size(); i += 2) {
-                into.addMember(detours.get(i), detours.get(i + 1), 0);
-            }
-            detours.clear();
-        }
     }
 
     long bytes() {

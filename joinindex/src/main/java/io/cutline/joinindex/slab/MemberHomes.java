@@ -1,5 +1,6 @@
 package io.cutline.joinindex.slab;
 
+import io.cutline.core.knob.Knob;
 import io.cutline.core.cpu.Effort;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -12,6 +13,8 @@ import java.util.function.LongConsumer;
  */
 public final class MemberHomes {
     private static final int CHUNK_SIZE = 4096;
+ private static final int MOST_MEMBERS_OF_CHUNK = 1 << 15;
+ private static final Knob LEAST_GRADED = new Knob("member_homes.least_graded", 4, 1);
     private static final int UNUSED = -1;
     private static final int PAGE_BITS = 12;
     private static final int PAGE_WORDS = (1 << PAGE_BITS) / Long.SIZE;
@@ -32,9 +35,20 @@ public final class MemberHomes {
     private long[] words = new long[2 * PAGE_WORDS];
 
     private int usedWords = PAGE_WORDS;
-    private int[] ids = new int[Long.SIZE];
-    private int[] undecided = new int[ids.length];
-    private int count;
+    // Of the chunk that is being filled: its members, those that are known to have rows, and those that are undecided.
+ private int count;
+ private final long[] matched = new long[MOST_MEMBERS_OF_CHUNK / Long.SIZE + 1];
+ private int[] ids = new int[Long.SIZE];
+ private int[] positions = new int[ids.length];
+ private int pending;
+
+ private final NumberDirectory directory;
+ private final long[] hasAndMay = new long[2];
+
+ /** The numbers that were last added, and their grades if they have any. */
+ private LearntNumbers graded;
+
+ private NumberedGrades.OfEpoch grades;
 
     /**
      * Some consecutive members.
@@ -50,7 +64,8 @@ public final class MemberHomes {
         void accept(int first, long members);
     }
 
-    MemberHomes(Homes homes, HighestValues.Verdicts verdicts, LongConsumer charge) {
+    MemberHomes(Homes homes, HighestValues.Verdicts verdicts, NumberDirectory directory, LongConsumer charge) {
+ this.directory = directory;
         this.verdicts = verdicts;
         this.homes = homes;
         this.charge = charge;
@@ -66,31 +81,63 @@ public final class MemberHomes {
         }
     }
 
-    /** Adds the members whose ids the bits of a word pick, from a position on. */
-    void add(int[] idOfNumber, int first, long bits) {
-        if (count + Long.SIZE > ids.length) {
-            if (ids.length < CHUNK_SIZE) {
-                ids = Arrays.copyOf(ids, 4 * ids.length);
-                undecided = new int[ids.length];
-            } else {
-                lookUp();
+    /** Adds the members of one word of numbers. */
+    void add(LearntNumbers numbers, int block, long keys) {
+        if (pending + Long.SIZE > ids.length && ids.length < CHUNK_SIZE) {
+            ids = Arrays.copyOf(ids, 4 * ids.length);
+            positions = Arrays.copyOf(positions, ids.length);
+        }
+        if (pending + Long.SIZE > ids.length || count + Long.SIZE > MOST_MEMBERS_OF_CHUNK) {
+            lookUp();
+        }
+        int[] idOfNumber = numbers.ids();
+        for (long left = undecidedAmong(numbers, block, keys); left != 0; left &= left - 1) {
+            int bit = Long.numberOfTrailingZeros(left);
+            ids[pending] = idOfNumber[block << 6 | bit];
+            positions[pending++] = count + Long.bitCount(keys & ~(-1L << bit));
+        }
+        count += Long.bitCount(keys);
+    }
+
+    /** It notes those of the others that have rows. */
+    private long undecidedAmong(LearntNumbers numbers, int block, long keys) {
+        if (verdicts != null && !numbers.equals(graded)) {
+            graded = numbers;
+            grades = verdicts.byNumber().of(numbers, directory);
+        }
+        // To fill a word's grades would cost a lone member more than they could save it.
+        if (grades == null || Long.bitCount(keys) < LEAST_GRADED.value()) {
+            return keys;
+        }
+        grades.decide(block, verdicts.grade(), hasAndMay);
+        long has = verdicts.isOpenAbove() ? hasAndMay[0] : 0;
+        long members = Long.compress(has, keys);
+        matched[count >>> 6] |= members << count;
+        matched[(count >>> 6) + 1] |= members >>> 1 >>> ~count;
+        return keys & hasAndMay[1] & ~has;
+    }
+
+    /** Leaves the members that their keys' own bounds cannot decide. */
+    private void decideByIds() {
+        long[] has = new long[Math.ceilDiv(pending, Long.SIZE)];
+        int[] kept = new int[pending];
+        pending = verdicts.decide(ids, pending, has, kept);
+        for (int word = 0; word < has.length; word++) {
+            for (long left = has[word]; left != 0; left &= left - 1) {
+                int position = positions[word << 6 | Long.numberOfTrailingZeros(left)];
+                matched[position >>> 6] |= 1L << position;
             }
         }
-        if (bits == -1) {
-            System.arraycopy(idOfNumber, first, ids, count, Long.SIZE);
-            count += Long.SIZE;
-            return;
+        for (int i = 0; i < pending; i++) {
+            positions[i] = positions[kept[i]];
         }
-        int at = count;
-        for (long left = bits; left != 0; left &= left - 1) {
-            ids[at++] = idOfNumber[first + Long.numberOfTrailingZeros(left)];
-        }
-        count = at;
     }
 
     private void lookUp() {
-        long[] matched = new long[Math.ceilDiv(count, Long.SIZE)];
-        int[] found = new int[verdicts == null ? count : verdicts.decide(ids, count, matched, undecided)];
+        if (verdicts != null) {
+            decideByIds();
+        }
+        int[] found = new int[pending];
         homes.read(ids, found.length, found);
         int[] pages = ids;
         int none = homes.slabs();
@@ -108,10 +155,13 @@ public final class MemberHomes {
         for (int bit : found) {
             all[bit >>> 6] |= 1L << bit;
         }
-        chunks.add(new Chunk(count, matched, verdicts == null ? null : Arrays.copyOf(undecided, found.length), found));
-        charge.accept((long) Long.BYTES * (matched.length + found.length));
-        Effort.spend((long) Integer.BYTES * count);
-        count = 0;
+        long[] own = Arrays.copyOf(matched, Math.ceilDiv(count, Long.SIZE));
+ Arrays.fill(matched, 0, own.length, 0);
+ chunks.add(new Chunk(count, own, verdicts == null ? null : Arrays.copyOf(positions, found.length), found));
+ charge.accept((long) Long.BYTES * (own.length + found.length));
+ Effort.spend(count + (long) Integer.BYTES * pending);
+ count = 0;
+ pending = 0;
     }
 
     private int newPage(int page) {
@@ -153,13 +203,13 @@ public final class MemberHomes {
     public void forEachMatched(Matched out) {
         int first = 0;
         for (Chunk chunk : chunks) {
-            long[] matched = chunk.matched.clone();
+            long[] all = chunk.matched.clone();
             for (int i = 0; i < chunk.bits.length; i++) {
                 int position = chunk.positions == null ? i : chunk.positions[i];
-                matched[position >>> 6] |= (words[chunk.bits[i] >>> 6] >>> chunk.bits[i] & 1) << position;
+                all[position >>> 6] |= (words[chunk.bits[i] >>> 6] >>> chunk.bits[i] & 1) << position;
             }
-            for (int word = 0; word < matched.length; word++) {
-                out.accept(first + Long.SIZE * word, matched[word]);
+            for (int word = 0; word < all.length; word++) {
+ out.accept(first + Long.SIZE * word, all[word]);
             }
             first += chunk.size;
             Effort.spend(chunk.size);

@@ -24,7 +24,7 @@ final class Slab {
     /** For a row of the tail, the one before with its name. A row may be here for its key's home and copy, and for slots that it has left. */
     private final IntIntHashMap namesakes = new IntIntHashMap();
 
-    private final Map<Stored, TailZones> zones = new ConcurrentHashMap<>();
+    private final TailAids tailAids = new TailAids();
     private final BitSet present;
 
     private volatile LooseRows published;
@@ -58,7 +58,7 @@ final class Slab {
     }
 
     SlabView view() {
-        return new SlabView(run, runEnds, published, tailEnds, chains, zones);
+        return new SlabView(run, runEnds, published, tailEnds, chains, tailAids);
     }
 
     /** Which slots have rows now, or had until they were vacated. */
@@ -123,7 +123,7 @@ final class Slab {
 
     long heapBytes() {
         LooseRows added = published;
-        return run.tailBytes() + runEnds.bytes()
+        return run.tailBytes() + tailAids.bytes() + runEnds.bytes()
                 + tailEnds.bytes()
                 + added.bytes()
                 + chains.bytes()

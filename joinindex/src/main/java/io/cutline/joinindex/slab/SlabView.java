@@ -14,11 +14,10 @@ public final class SlabView {
     /** They have all the rows of the tail, and perhaps later ones. */
     final TailChains chains;
 
-    /** Its slab's, by column. */
-    private final Map<Stored, TailZones> zones;
+    final TailAids tailAids;
 
-    SlabView(Run run, Ends runEnds, LooseRows tail, Ends tailEnds, TailChains chains, Map<Stored, TailZones> zones) {
-        this.zones = zones;
+    SlabView(Run run, Ends runEnds, LooseRows tail, Ends tailEnds, TailChains chains, TailAids tailAids) {
+ this.tailAids = tailAids;
         this.run = run;
         this.runEnds = runEnds;
         this.tail = tail;
@@ -43,7 +42,7 @@ public final class SlabView {
     /** Passes each zone of the tail that may have a NULL, or a code from one to another. It reads both afresh for each zone. */
     public IntPredicate zonesWithin(Stored column, LongSupplier low, LongSupplier high) {
         TailZones.Extremes extremes =
-                zones.computeIfAbsent(column, _ -> new TailZones()).through(tail.codes(column), tail.size());
+                tailAids.zones(column, tail);
         return zone -> extremes.mayHave(zone, low.getAsLong(), high.getAsLong());
     }
 

@@ -48,10 +48,7 @@ public final class TagTable {
         int[] firstBlocks = new int[homes.slabs() + 1];
         for (int slab = 0; slab < homes.slabs(); slab++) {
             Wanted wanted = sought.of(slab);
-            int last = wanted == null
-                    ? -1
-                    : Arrays.stream(wanted.blocks, 0, wanted.count).max().orElse(-1);
-            firstBlocks[slab + 1] = firstBlocks[slab] + last + 2;
+            firstBlocks[slab + 1] = firstBlocks[slab] + (wanted == null ? 0 : wanted.blockLimit()) + 1;
         }
         memory.add(13L * firstBlocks[homes.slabs()]);
         present = new long[firstBlocks[homes.slabs()] + 1];
@@ -165,7 +162,14 @@ public final class TagTable {
 
     /** Writes each row's home, plus what it gives: 1 if they were stored, or else 0. */
     private int readHomes(SlabView slab, Rows source, int[] rows, int count, long[] into) {
-        Run.LinkedHomes linked = source instanceof Table ? slab.run.retain(link) : null;
+        if (source instanceof LooseRows tail) {
+ int[] known = slab.tailAids.homes(link, tail);
+ for (int i = 0; i < count; i++) {
+ into[i] = known[rows[i]];
+ }
+ return 1;
+ }
+ Run.LinkedHomes linked = slab.run.retain(link);
         if (linked == null) {
             link.readHomes(source, rows, count, into);
             return 0;

@@ -1,5 +1,6 @@
 package io.cutline.shard.numbering;
 
+import java.util.stream.IntStream;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntBinaryOperator;
@@ -16,6 +17,7 @@ public final class ClassTagger {
     private final int[] open;
 
     private final int allBoxes;
+ private final int[] tagging;
 
     /** @param numberOf gives the user's number for the code at a place of an axis, or a negative one if it has none */
     public ClassTagger(PassingClasses classes, IntBinaryOperator numberOf) {
@@ -27,7 +29,8 @@ public final class ClassTagger {
         boxes = new int[axes.size()][];
         digits = new int[axes.size()][];
         open = new int[axes.size()];
-        int weight = 1;
+        tagging = IntStream.range(0, axes.size()).filter(axis -> axes.get(axis).tags()).toArray();
+ int weight = 1;
         for (int axis = axes.size() - 1; axis >= 0; axis--) {
             List<ClassCode> codes = axes.get(axis).codes();
             int[] numbers = new int[codes.size()];
@@ -72,7 +75,16 @@ public final class ClassTagger {
         return admitting;
     }
 
-    /** Whether any class with this code may pass. */
+    /** As {@link #tagOf}, for a row that is known to pass. It reads only the axes that tag. */
+ public int tagOfPassing(int[][] numbers, int row) {
+ int tag = 0;
+ for (int axis : tagging) {
+ tag += digits[axis][numbers[axis][row]];
+ }
+ return tag;
+ }
+
+ /** Whether any class with this code may pass. */
     public boolean admits(int axis, int number) {
         return boxesOf(axis, number) != 0;
     }

@@ -99,17 +99,18 @@ public record NumberSet(Extent extent, int size, byte[] edgeBytes, byte[] codeBy
      * @param codes one for each number, and none negative
      */
     public static NumberSet of(Extent extent, int[] numbers, int[] codes) {
-        int firstChunk = numbers.length == 0 ? 0 : numbers[0] >>> 12;
+        byte[] edges = numbers.length <= Edges.FEW_NUMBERS ? Edges.encode(numbers) : edgesOfMany(numbers);
+ return new NumberSet(extent, numbers.length, edges, CodeRuns.encode(codes, codes.length, IntUnaryOperator.identity()));
+ }
+
+ private static byte[] edgesOfMany(int[] numbers) {
+ int firstChunk = numbers[0] >>> 12;
         SparseBits bits = new SparseBits();
-        bits.reset(numbers.length == 0 ? 0 : (numbers[numbers.length - 1] >>> 6) + 1 - (firstChunk << 6));
+        bits.reset((numbers[numbers.length - 1] >>> 6) + 1 - (firstChunk << 6));
         for (int number : numbers) {
             bits.add(number - (firstChunk << 12));
         }
-        return new NumberSet(
-                extent,
-                numbers.length,
-                Edges.encode(bits, firstChunk),
-                CodeRuns.encode(codes, codes.length, IntUnaryOperator.identity()));
+        return Edges.encode(bits, firstChunk);
     }
 
     /** The same numbers, with each code replaced by its entry in a map. */

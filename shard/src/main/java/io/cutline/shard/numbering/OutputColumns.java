@@ -30,7 +30,7 @@ import org.apache.lucene.util.FixedBitSet;
  */
 final class OutputColumns {
     /** To read one slot from its row costs about as much as to lay out so many. */
-    private static final int SLOTS_PER_READ = 8;
+    private static final int SLOTS_PER_READ = 32;
 
     private static final int TICKS_UNTIL_IDLE = 3600;
 
