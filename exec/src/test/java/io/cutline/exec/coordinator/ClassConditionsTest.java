@@ -1,12 +1,9 @@
 package io.cutline.exec.coordinator;
 
-import java.lang.reflect.Method;
-import io.cutline.core.data.Batch;
-import io.cutline.exec.task.ScanReply;
-import io.cutline.cut.Cut;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
+import io.cutline.core.data.Batch;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.FieldType;
 import io.cutline.core.data.Mapping;
@@ -16,7 +13,9 @@ import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.Op;
 import io.cutline.core.memory.MemoryAccount;
+import io.cutline.cut.Cut;
 import io.cutline.exec.Execution;
+import io.cutline.exec.task.ScanReply;
 import io.cutline.plan.logical.Plan;
 import io.cutline.shard.ProjectionMode;
 import io.cutline.shard.ScanSpec;
@@ -32,6 +31,7 @@ import io.cutline.shard.numbering.Numberings;
 import io.cutline.shard.numbering.PassingClasses;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -45,7 +45,6 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -117,7 +116,10 @@ class ClassConditionsTest {
         for (State state : List.of(earlier, earlier, later, later, earlier)) {
             check(plan, state);
 
-            long[] seqNos = state.cut().indices().get(cluster.indices().get("sellers").uuid()).seqNos();
+            long[] seqNos = state.cut()
+                    .indices()
+                    .get(cluster.indices().get("sellers").uuid())
+                    .seqNos();
             assertThat(evaluated)
                     .containsExactlyInAnyOrderElementsOf(IntStream.range(0, seqNos.length)
                             .mapToObj(shard -> List.of((long) shard, seqNos[shard]))
@@ -141,9 +143,7 @@ class ClassConditionsTest {
             var members = new PlainClasses(source, join.origin(), join.classes().orElseThrow()).members();
             assertThat(members.orElseThrow().stream().map(PlainClasses.Member::key))
                     .containsExactlyInAnyOrderElementsOf(new Reference(state.rows())
-                            .run(sellers(filter)).stream()
-                            .map(List::getFirst)
-                            .toList());
+                            .run(sellers(filter)).stream().map(List::getFirst).toList());
             change("sellers", random.ints(8, 0, SELLERS));
         }
     }
@@ -174,7 +174,9 @@ class ClassConditionsTest {
             PassingClasses.Axis axis = classes.axes().get(side.axis());
             codes.put(
                     axis.column(),
-                    Set.copyOf(IntStream.of(side.codes()).mapToObj(axis.codes()::get).toList()));
+                    Set.copyOf(IntStream.of(side.codes())
+                            .mapToObj(axis.codes()::get)
+                            .toList()));
         }
         return codes;
     }
@@ -185,7 +187,9 @@ class ClassConditionsTest {
         List<Integer> replied = new CopyOnWriteArrayList<>();
         cluster.network.loseReplies((_, reply) -> {
             if (reply instanceof ScanReply.Page page) {
-                replied.add(page.rows().unpack(ScanReply.Rows.class).batches().stream().mapToInt(Batch::rows).sum());
+                replied.add(page.rows().unpack(ScanReply.Rows.class).batches().stream()
+                        .mapToInt(Batch::rows)
+                        .sum());
             }
             return false;
         });
@@ -257,7 +261,8 @@ class ClassConditionsTest {
     private void check(Plan plan, State state) {
         told.clear();
         evaluated.clear();
-        try (Execution execution = cluster.engine(TestCluster.NODES.getLast()).start(cluster.query(plan, state.cut()))) {
+        try (Execution execution =
+                cluster.engine(TestCluster.NODES.getLast()).start(cluster.query(plan, state.cut()))) {
             Object given = RandomPlansTest.comparable(TestCluster.rows(execution), plan);
             assertThat(given).as(String.join("\n", execution.analysis())).isEqualTo(expected(plan, state));
         }

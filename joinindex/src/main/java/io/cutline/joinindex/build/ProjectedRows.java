@@ -1,7 +1,7 @@
 package io.cutline.joinindex.build;
 
-import io.cutline.joinindex.slab.NumberDirectory;
 import io.cutline.joinindex.slab.Homes;
+import io.cutline.joinindex.slab.NumberDirectory;
 import io.cutline.joinindex.slab.Sight;
 import io.cutline.joinindex.slab.Slabs;
 import io.cutline.joinindex.slab.Sought;
@@ -41,7 +41,13 @@ public record ProjectedRows(
     }
 
     /** What a search may look at. */
-    public record Scope(Slabs slabs, KeyIds ids, NumberDirectory numbers, Sight sight, Map<SharedField, Stored> columns, AidWishes wishes) {}
+    public record Scope(
+            Slabs slabs,
+            KeyIds ids,
+            NumberDirectory numbers,
+            Sight sight,
+            Map<SharedField, Stored> columns,
+            AidWishes wishes) {}
 
     @Override
     public void close() {

@@ -147,7 +147,8 @@ final class Projection implements AutoCloseable {
         Sight sight = Sight.after(seqNos, passed);
         Optional<Slabs.Held> held = read.isEmpty()
                 ? Optional.empty()
-                : slabs.hold(_ -> search.in(new ProjectedRows.Scope(slabs, ids(), numbers, sight, columns.get(), wanted)));
+                : slabs.hold(
+                        _ -> search.in(new ProjectedRows.Scope(slabs, ids(), numbers, sight, columns.get(), wanted)));
         // Before the slabs were held, they may have been written without some of that.
         if (held.isPresent() && !read.stream().allMatch(member -> fitness.serves(member, sight.of(member.number)))) {
             held.get().close();

@@ -34,7 +34,8 @@ final class WantedColumns implements AidWishes {
     private final Map<SharedField, Long> highest = new ConcurrentHashMap<>();
     private final Map<KeyTranslator, Long> linked = new ConcurrentHashMap<>();
 
-    private final WantedSums summed = new WantedSums(NodeSetting.STORED_SUMS.choice().equals("on"));
+    private final WantedSums summed =
+            new WantedSums(NodeSetting.STORED_SUMS.choice().equals("on"));
 
     /** Those that were too wide, each with the tick at which that was found. */
     private final Map<SharedField, Long> refused = new ConcurrentHashMap<>();

@@ -1,8 +1,7 @@
 package io.cutline.joinindex.scan;
 
-import io.cutline.joinindex.slab.SlabView;
-import java.util.function.IntPredicate;
 import io.cutline.joinindex.slab.MaskTest;
+import io.cutline.joinindex.slab.SlabView;
 import io.cutline.joinindex.slab.Stored;
 import io.cutline.shard.Scanner;
 import io.cutline.shard.column.CodeReader;
@@ -12,6 +11,7 @@ import io.cutline.shard.scan.Scan;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.IntroSelector;
 

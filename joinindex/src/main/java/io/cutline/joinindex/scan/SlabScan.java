@@ -1,6 +1,5 @@
 package io.cutline.joinindex.scan;
 
-import java.util.function.IntPredicate;
 import io.cutline.core.cpu.Effort;
 import io.cutline.core.expr.SortKey;
 import io.cutline.core.memory.MemoryAccount;
@@ -23,6 +22,7 @@ import io.cutline.shard.scan.Scan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntPredicate;
 
 /** One thread's scan of some slabs. It touches only the rows of the keys that are sought. */
 final class SlabScan {

@@ -1,8 +1,8 @@
 package io.cutline.joinindex.slab;
 
 import io.cutline.shard.column.CodeReader;
-import org.apache.lucene.internal.hppc.IntDoubleHashMap;
 import java.lang.foreign.MemorySegment;
+import org.apache.lucene.internal.hppc.IntDoubleHashMap;
 
 /**
  * For each slot of a run and its tail, a bound on the sum of a column over any of its rows, or on their count. It is a <i>level</i> in one byte. A
@@ -18,6 +18,7 @@ final class Ceilings {
 
     /** Makes up for what an addition of doubles may lose. */
     private static final double ROUNDING_UP = 1 + 0x1p-50;
+
     private static final long LOW_BIT_OF_EACH_BYTE = 0x0101010101010101L;
     private static final long EVEN_BYTES = 0x00FF00FF00FF00FFL;
 

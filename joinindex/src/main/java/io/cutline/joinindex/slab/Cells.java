@@ -1,18 +1,16 @@
 package io.cutline.joinindex.slab;
 
-import java.util.function.IntUnaryOperator;
 import io.cutline.core.knob.Knob;
 import java.util.Arrays;
+import java.util.function.IntUnaryOperator;
 import org.apache.lucene.internal.hppc.IntArrayList;
-import org.apache.lucene.internal.hppc.IntIntHashMap;
-import org.apache.lucene.internal.hppc.LongArrayList;
 import org.apache.lucene.util.ArrayUtil;
 
 /** The classes of one slab's slots. A <i>cell</i> is a stretch of slots of one class. Its {@link Listing} says who may change it. */
 final class Cells {
     private static final int CELLS_AT_ONCE = 256;
 
- /** Fewer rows are as soon read. */
+    /** Fewer rows are as soon read. */
     private static final Knob LEAST_ROWS_OF_SECTION = new Knob("cells.least_rows_of_section", 96, 1);
 
     /** The slots that stand for a member. */
@@ -32,12 +30,10 @@ final class Cells {
     private final IntArrayList presentWords = new IntArrayList();
     private int distinctClasses;
 
- Partners partners = Partners.NONE;
+    Partners partners = Partners.NONE;
 
     /** How many slots a scan reads apart, or passes over, that it would not if the slab were sorted afresh. */
     int wear;
-
-    
 
     /** Gives a slot, which is later than all so far, to a member of this class. Any slots between join the cell before. */
     void list(int slot, int ofClass, boolean isPointer) {
@@ -46,7 +42,7 @@ final class Cells {
             classes = ArrayUtil.grow(classes, count + 1);
             starts = ArrayUtil.grow(starts, count + 2);
             starts[count] = slot;
-            
+
             classes[count++] = ofClass;
             notePresent(ofClass);
         }
@@ -63,7 +59,7 @@ final class Cells {
         }
 
         distinctClasses += present.has(ofClass) ? 0 : 1;
- present.add(ofClass);
+        present.add(ofClass);
     }
 
     void unlist(int slot) {
@@ -154,7 +150,8 @@ final class Cells {
     }
 
     long bytes() {
-        return 4L * (starts.length + classes.length) + partners.bytes()
+        return 4L * (starts.length + classes.length)
+                + partners.bytes()
                 + listed.bytes()
                 + pointers.bytes()
                 + present.bytes();

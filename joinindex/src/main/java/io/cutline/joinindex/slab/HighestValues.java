@@ -34,7 +34,7 @@ public final class HighestValues {
     /** By slab, what stands for the run that it last read. Null until it has read one. */
     private final AtomicReferenceArray<Object> runs;
 
- private final NumberedGrades byNumber = new NumberedGrades(id -> byteOf(id < bounds.length ? bounds[id] : 0));
+    private final NumberedGrades byNumber = new NumberedGrades(id -> byteOf(id < bounds.length ? bounds[id] : 0));
 
     /** Says of a key whether it has a row in some range. */
     public record Verdicts(int[] bounds, NumberedGrades byNumber, int grade, boolean isOpenAbove) {
@@ -117,20 +117,20 @@ public final class HighestValues {
         }
         int[] all = bounds;
         set(id, Math.max(all[id] >>> GRADE_BITS, upper) << GRADE_BITS | Math.max(all[id] & TOP_GRADE, lower));
- }
+    }
 
- private void set(int id, int both) {
- int[] all = bounds;
- int before = all[id];
- all[id] = both;
- if (before != both && byteOf(before) != byteOf(both)) {
- byNumber.noteChange(id);
- }
- }
+    private void set(int id, int both) {
+        int[] all = bounds;
+        int before = all[id];
+        all[id] = both;
+        if (before != both && byteOf(before) != byteOf(both)) {
+            byNumber.noteChange(id);
+        }
+    }
 
- private static int byteOf(int both) {
- return NumberedGrades.byteOf(both >>> GRADE_BITS, both & TOP_GRADE);
- }
+    private static int byteOf(int both) {
+        return NumberedGrades.byteOf(both >>> GRADE_BITS, both & TOP_GRADE);
+    }
 
     void noteEnd(int id) {
         int[] all = bounds;

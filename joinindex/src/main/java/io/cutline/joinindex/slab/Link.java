@@ -42,10 +42,10 @@ public final class Link {
     }
 
     Object identity() {
- return identity;
- }
+        return identity;
+    }
 
- public Homes homes() {
+    public Homes homes() {
         return homes;
     }
 

@@ -1,15 +1,15 @@
 package io.cutline.joinindex.slab;
 
-import org.apache.lucene.internal.hppc.LongArrayList;
-import java.util.function.IntUnaryOperator;
 import io.cutline.shard.join.KeyIds;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Optional;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.apache.lucene.internal.hppc.IntArrayList;
 import org.apache.lucene.internal.hppc.IntHashSet;
 import org.apache.lucene.internal.hppc.IntObjectHashMap;
+import org.apache.lucene.internal.hppc.LongArrayList;
 import org.apache.lucene.util.ArrayUtil;
 
 /**
@@ -67,27 +67,28 @@ final class Listing {
                 listing.relist(id);
             }
         });
- for (int slab = 0; slab < homes.orderedSlabs(); slab++) {
- checkpoint.run();
- listing.cells[slab].partners = listing.partnersOf(slab, slot -> slot);
- }
- return Optional.of(listing);
- }
+        for (int slab = 0; slab < homes.orderedSlabs(); slab++) {
+            checkpoint.run();
+            listing.cells[slab].partners = listing.partnersOf(slab, slot -> slot);
+        }
+        return Optional.of(listing);
+    }
 
- /** @param moves gives the slot that each of the slab's is to be known by */
- Partners partnersOf(int slab, IntUnaryOperator moves) {
- LongArrayList all = new LongArrayList();
- homes.slots(slab).copies.forEach(slot -> {
- int own = homes.address(slab, slot);
- int[] members = addressesOf(homes.slots(slab).id(slot));
- if (members.length == 2 && (members[0] == own || members[1] == own)) {
- int other = members[0] == own ? members[1] : members[0];
- all.add((long) moves.applyAsInt(slot) << Integer.SIZE | cells[homes.slabOf(other)].classOf(homes.slotOf(other)));
- }
- });
- long[] sorted = all.sort().toArray();
- return new Partners(Halves.high(sorted), Halves.low(sorted));
- }
+    /** @param moves gives the slot that each of the slab's is to be known by */
+    Partners partnersOf(int slab, IntUnaryOperator moves) {
+        LongArrayList all = new LongArrayList();
+        homes.slots(slab).copies.forEach(slot -> {
+            int own = homes.address(slab, slot);
+            int[] members = addressesOf(homes.slots(slab).id(slot));
+            if (members.length == 2 && (members[0] == own || members[1] == own)) {
+                int other = members[0] == own ? members[1] : members[0];
+                all.add((long) moves.applyAsInt(slot) << Integer.SIZE
+                        | cells[homes.slabOf(other)].classOf(homes.slotOf(other)));
+            }
+        });
+        long[] sorted = all.sort().toArray();
+        return new Partners(Halves.high(sorted), Halves.low(sorted));
+    }
 
     /** @param unlisted for each key with several members, the classes of those that have no slot yet */
     private void listSlots(int slab, BitSet done, IntObjectHashMap<IntArrayList> unlisted) {
@@ -196,11 +197,11 @@ final class Listing {
     /** Lists a key under the classes that it has now. Slots that have the right class stay, and those with rows first. */
     private void relist(int id) {
         int copy = homes.copyOf(id);
- if (isListed(copy)) {
- cells[homes.slabOf(copy)].partners.forget(homes.slotOf(copy));
- }
- int[] wanted = classesOf(id);
- BitSet served = new BitSet();
+        if (isListed(copy)) {
+            cells[homes.slabOf(copy)].partners.forget(homes.slotOf(copy));
+        }
+        int[] wanted = classesOf(id);
+        BitSet served = new BitSet();
         IntArrayList kept = new IntArrayList();
         for (int address : addressesOf(id)) {
             Cells own = cells[homes.slabOf(address)];

@@ -1,7 +1,7 @@
 package io.cutline.joinindex.slab;
 
-import io.cutline.core.knob.Knob;
 import io.cutline.core.cpu.Effort;
+import io.cutline.core.knob.Knob;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -13,8 +13,8 @@ import java.util.function.LongConsumer;
  */
 public final class MemberHomes {
     private static final int CHUNK_SIZE = 4096;
- private static final int MOST_MEMBERS_OF_CHUNK = 1 << 15;
- private static final Knob LEAST_GRADED = new Knob("member_homes.least_graded", 4, 1);
+    private static final int MOST_MEMBERS_OF_CHUNK = 1 << 15;
+    private static final Knob LEAST_GRADED = new Knob("member_homes.least_graded", 4, 1);
     private static final int UNUSED = -1;
     private static final int PAGE_BITS = 12;
     private static final int PAGE_WORDS = (1 << PAGE_BITS) / Long.SIZE;
@@ -36,19 +36,19 @@ public final class MemberHomes {
 
     private int usedWords = PAGE_WORDS;
     // Of the chunk that is being filled: its members, those that are known to have rows, and those that are undecided.
- private int count;
- private final long[] matched = new long[MOST_MEMBERS_OF_CHUNK / Long.SIZE + 1];
- private int[] ids = new int[Long.SIZE];
- private int[] positions = new int[ids.length];
- private int pending;
+    private int count;
+    private final long[] matched = new long[MOST_MEMBERS_OF_CHUNK / Long.SIZE + 1];
+    private int[] ids = new int[Long.SIZE];
+    private int[] positions = new int[ids.length];
+    private int pending;
 
- private final NumberDirectory directory;
- private final long[] hasAndMay = new long[2];
+    private final NumberDirectory directory;
+    private final long[] hasAndMay = new long[2];
 
- /** The numbers that were last added, and their grades if they have any. */
- private LearntNumbers graded;
+    /** The numbers that were last added, and their grades if they have any. */
+    private LearntNumbers graded;
 
- private NumberedGrades.OfEpoch grades;
+    private NumberedGrades.OfEpoch grades;
 
     /**
      * Some consecutive members.
@@ -65,7 +65,7 @@ public final class MemberHomes {
     }
 
     MemberHomes(Homes homes, HighestValues.Verdicts verdicts, NumberDirectory directory, LongConsumer charge) {
- this.directory = directory;
+        this.directory = directory;
         this.verdicts = verdicts;
         this.homes = homes;
         this.charge = charge;
@@ -156,12 +156,12 @@ public final class MemberHomes {
             all[bit >>> 6] |= 1L << bit;
         }
         long[] own = Arrays.copyOf(matched, Math.ceilDiv(count, Long.SIZE));
- Arrays.fill(matched, 0, own.length, 0);
- chunks.add(new Chunk(count, own, verdicts == null ? null : Arrays.copyOf(positions, found.length), found));
- charge.accept((long) Long.BYTES * (own.length + found.length));
- Effort.spend(count + (long) Integer.BYTES * pending);
- count = 0;
- pending = 0;
+        Arrays.fill(matched, 0, own.length, 0);
+        chunks.add(new Chunk(count, own, verdicts == null ? null : Arrays.copyOf(positions, found.length), found));
+        charge.accept((long) Long.BYTES * (own.length + found.length));
+        Effort.spend(count + (long) Integer.BYTES * pending);
+        count = 0;
+        pending = 0;
     }
 
     private int newPage(int page) {
@@ -209,7 +209,7 @@ public final class MemberHomes {
                 all[position >>> 6] |= (words[chunk.bits[i] >>> 6] >>> chunk.bits[i] & 1) << position;
             }
             for (int word = 0; word < all.length; word++) {
- out.accept(first + Long.SIZE * word, all[word]);
+                out.accept(first + Long.SIZE * word, all[word]);
             }
             first += chunk.size;
             Effort.spend(chunk.size);

@@ -40,9 +40,9 @@ public final class NumberDirectory {
     /** One epoch, and its aliases, chained by the hash of their id. A link is a position plus one. */
     private static final class OfShard {
         final LearntNumbers numbers;
- final Object stay = new Object();
+        final Object stay = new Object();
 
- /** The numbers below this can be found. */
+        /** The numbers below this can be found. */
         int placed;
 
         int[] heads = new int[1];
@@ -97,17 +97,17 @@ public final class NumberDirectory {
     }
 
     /** A key's first number stays so for as long as its epoch is followed. An epoch is replaced only under this one's lock. */
- AddressTable firsts() {
- return firsts;
- }
+    AddressTable firsts() {
+        return firsts;
+    }
 
- /** Stands for the time for which it has been following these numbers. Null unless it is. */
- Object stayOf(LearntNumbers numbers) {
- OfShard own = shards.get(numbers.name().shard());
- return own != null && own.numbers.equals(numbers) ? own.stay : null;
- }
+    /** Stands for the time for which it has been following these numbers. Null unless it is. */
+    Object stayOf(LearntNumbers numbers) {
+        OfShard own = shards.get(numbers.name().shard());
+        return own != null && own.numbers.equals(numbers) ? own.stay : null;
+    }
 
- /** Those of some numberings that it does not follow. */
+    /** Those of some numberings that it does not follow. */
     public List<LearntNumbers> notFollowed(List<LearntNumbers> all) {
         List<LearntNumbers> own = epochs();
         return all.stream()

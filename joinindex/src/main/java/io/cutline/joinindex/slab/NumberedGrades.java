@@ -1,7 +1,7 @@
 package io.cutline.joinindex.slab;
 
-import java.util.Arrays;
 import io.cutline.core.knob.Knob;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.IntUnaryOperator;
@@ -72,9 +72,12 @@ final class NumberedGrades {
             takeIn(takeChanged(), directory);
             int shard = numbers.name().shard();
             Object stay = directory.stayOf(numbers);
-            if (stay != null && (!byShard.containsKey(shard) || !byShard.get(shard).stay.equals(stay))) {
+            if (stay != null
+                    && (!byShard.containsKey(shard) || !byShard.get(shard).stay.equals(stay))) {
                 byShard.put(shard, new OfEpoch(numbers, stay, directory));
-                bytes = byShard.values().stream().mapToLong(own -> own.grades.length).sum();
+                bytes = byShard.values().stream()
+                        .mapToLong(own -> own.grades.length)
+                        .sum();
             }
             return stay == null ? null : byShard.get(shard);
         }
@@ -88,7 +91,9 @@ final class NumberedGrades {
         int[] firsts = new int[ids.size()];
         directory.firsts().read(ids.buffer, firsts.length, firsts);
         for (int i = 0; i < firsts.length; i++) {
-            OfEpoch own = firsts[i] == AddressTable.NONE ? null : byShard.get(directory.firsts().groupOf(firsts[i]));
+            OfEpoch own = firsts[i] == AddressTable.NONE
+                    ? null
+                    : byShard.get(directory.firsts().groupOf(firsts[i]));
             int number = directory.firsts().positionOf(firsts[i]);
             if (own != null && own.stay.equals(directory.stayOf(own.numbers)) && number < own.grades.length) {
                 own.grades[number] = (byte) current.applyAsInt(ids.get(i));

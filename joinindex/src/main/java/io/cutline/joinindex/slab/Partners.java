@@ -23,7 +23,8 @@ final class Partners {
 
     /** The position of the first from this slot on. */
     int firstFrom(int slot) {
-        int found = slots.length == 0 || slot > slots[slots.length - 1] ? slots.length : Arrays.binarySearch(slots, slot);
+        int found =
+                slots.length == 0 || slot > slots[slots.length - 1] ? slots.length : Arrays.binarySearch(slots, slot);
         return found >= 0 ? found : ~found;
     }
 

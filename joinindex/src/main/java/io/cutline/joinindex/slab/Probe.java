@@ -1,10 +1,10 @@
 package io.cutline.joinindex.slab;
 
-import java.util.function.IntPredicate;
 import io.cutline.core.cpu.Effort;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /**
  * Finds the visible rows of some members in one slab after another. The bits of slots become masks of rows, so nothing is done for

@@ -58,7 +58,7 @@ record Relayout(Slots slots, Cells cells, int[] moves) {
             cells.list(slot, classes[oldSlots[slot]], before.pointers.has(oldSlots[slot]));
         }
         cells.partners = listing.partnersOf(slab, slot -> moves[slot]);
- return new Relayout(new Slots(Arrays.stream(oldSlots).map(old::id).toArray()), cells, moves);
+        return new Relayout(new Slots(Arrays.stream(oldSlots).map(old::id).toArray()), cells, moves);
     }
 
     private static int endOfRun(int[] values, int from) {

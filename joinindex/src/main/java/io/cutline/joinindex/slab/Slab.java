@@ -1,11 +1,9 @@
 package io.cutline.joinindex.slab;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.apache.lucene.internal.hppc.IntIntHashMap;
@@ -123,7 +121,9 @@ final class Slab {
 
     long heapBytes() {
         LooseRows added = published;
-        return run.tailBytes() + tailAids.bytes() + runEnds.bytes()
+        return run.tailBytes()
+                + tailAids.bytes()
+                + runEnds.bytes()
                 + tailEnds.bytes()
                 + added.bytes()
                 + chains.bytes()

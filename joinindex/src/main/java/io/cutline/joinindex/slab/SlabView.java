@@ -1,8 +1,7 @@
 package io.cutline.joinindex.slab;
 
-import java.util.function.LongSupplier;
 import java.util.function.IntPredicate;
-import java.util.Map;
+import java.util.function.LongSupplier;
 
 /** A slab with all the writes that it had followed at some moment. Any thread may read it. */
 public final class SlabView {
@@ -17,7 +16,7 @@ public final class SlabView {
     final TailAids tailAids;
 
     SlabView(Run run, Ends runEnds, LooseRows tail, Ends tailEnds, TailChains chains, TailAids tailAids) {
- this.tailAids = tailAids;
+        this.tailAids = tailAids;
         this.run = run;
         this.runEnds = runEnds;
         this.tail = tail;
@@ -41,8 +40,7 @@ public final class SlabView {
 
     /** Passes each zone of the tail that may have a NULL, or a code from one to another. It reads both afresh for each zone. */
     public IntPredicate zonesWithin(Stored column, LongSupplier low, LongSupplier high) {
-        TailZones.Extremes extremes =
-                tailAids.zones(column, tail);
+        TailZones.Extremes extremes = tailAids.zones(column, tail);
         return zone -> extremes.mayHave(zone, low.getAsLong(), high.getAsLong());
     }
 

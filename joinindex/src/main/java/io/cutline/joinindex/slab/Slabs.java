@@ -236,9 +236,11 @@ public final class Slabs implements AutoCloseable {
                     return false;
                 }
                 views[slab] = view;
-                slabs.get(slab).detours.addAndGet(disorderOf(slab, view)
-                        * sought.of(slab).members()
-                        / Math.max(1, homes.slots(slab).size()));
+                slabs.get(slab)
+                        .detours
+                        .addAndGet(disorderOf(slab, view)
+                                * sought.of(slab).members()
+                                / Math.max(1, homes.slots(slab).size()));
             }
         }
         return true;
@@ -285,7 +287,9 @@ public final class Slabs implements AutoCloseable {
     /** Whether its disorder has cost scans as much as so many new runs would have. */
     private static boolean hasCostRewrites(Slab slab, int rewrites) {
         return slab.detours.get()
-                >= (long) rewrites * DETOURS_PER_ROW.value() * (slab.run().table().size() + ROWS_OF_ANY_REWRITE.value());
+                >= (long) rewrites
+                        * DETOURS_PER_ROW.value()
+                        * (slab.run().table().size() + ROWS_OF_ANY_REWRITE.value());
     }
 
     /** Whether a new run would end most of its disorder. */

@@ -1,11 +1,11 @@
 package io.cutline.joinindex.slab;
 
-import java.util.Arrays;
 import io.cutline.core.cpu.Effort;
 import io.cutline.shard.join.IndexJoin;
 import io.cutline.shard.join.KeyIds;
 import io.cutline.shard.join.Morsels;
 import io.cutline.shard.numbering.NumberSet;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongConsumer;
@@ -80,14 +80,14 @@ public final class Sought {
 
     /** As {@link #addNumbers}, for a scan that asks only which members have rows. */
     public Sought addHomesOf(
-            IndexJoin join, List<LearntNumbers> learnt, int from, int to, Optional<HighestValues.Verdicts> verdicts, NumberDirectory directory) {
+            IndexJoin join,
+            List<LearntNumbers> learnt,
+            int from,
+            int to,
+            Optional<HighestValues.Verdicts> verdicts,
+            NumberDirectory directory) {
         memberHomes = new MemberHomes(homes, verdicts.orElse(null), directory, charge);
-        forEachWord(
-                join,
-                learnt,
-                from,
-                to,
-                (numbers, block, keys, _, _) -> memberHomes.add(numbers, block, keys));
+        forEachWord(join, learnt, from, to, (numbers, block, keys, _, _) -> memberHomes.add(numbers, block, keys));
         memberHomes.seek(this);
         return finish();
     }
@@ -242,36 +242,36 @@ public final class Sought {
     }
 
     /** What is wanted of a slab, with room to {@linkplain Wanted#append append} so many entries. */
- Wanted reserve(int slab, int entries) {
- unchargedBytes += wanted(slab).reserve(entries);
- spend(entries);
- return bySlab[slab];
- }
+    Wanted reserve(int slab, int entries) {
+        unchargedBytes += wanted(slab).reserve(entries);
+        spend(entries);
+        return bySlab[slab];
+    }
 
- /** Adds some members without places at their keys' homes, and leaves the entries in the order of their blocks. */
- void mergeMembers(int[] theirIds, int[] theirCodes, int count) {
- int[] addresses = new int[count];
- homes.read(theirIds, count, addresses);
- long[] sorted = new long[count];
- int size = 0;
- for (int i = 0; i < count; i++) {
- int home = addresses[i] == Homes.NONE ? withoutHome(theirIds[i], 0) : addresses[i];
- sorted[size] = (long) home << Integer.SIZE | theirCodes[i];
- size += home == Homes.NONE ? 0 : 1;
- }
- Arrays.sort(sorted, 0, size);
- for (int from = 0, to = 0; from < size; from = to) {
- int slab = homes.slabOf((int) (sorted[from] >>> Integer.SIZE));
- long zero = (long) homes.address(slab, 0) << Integer.SIZE;
- for (; to < size && homes.slabOf((int) (sorted[to] >>> Integer.SIZE)) == slab; to++) {
- sorted[to] -= zero;
- }
- unchargedBytes += wanted(slab).merge(sorted, from, to);
- }
- spend(count);
- }
+    /** Adds some members without places at their keys' homes, and leaves the entries in the order of their blocks. */
+    void mergeMembers(int[] theirIds, int[] theirCodes, int count) {
+        int[] addresses = new int[count];
+        homes.read(theirIds, count, addresses);
+        long[] sorted = new long[count];
+        int size = 0;
+        for (int i = 0; i < count; i++) {
+            int home = addresses[i] == Homes.NONE ? withoutHome(theirIds[i], 0) : addresses[i];
+            sorted[size] = (long) home << Integer.SIZE | theirCodes[i];
+            size += home == Homes.NONE ? 0 : 1;
+        }
+        Arrays.sort(sorted, 0, size);
+        for (int from = 0, to = 0; from < size; from = to) {
+            int slab = homes.slabOf((int) (sorted[from] >>> Integer.SIZE));
+            long zero = (long) homes.address(slab, 0) << Integer.SIZE;
+            for (; to < size && homes.slabOf((int) (sorted[to] >>> Integer.SIZE)) == slab; to++) {
+                sorted[to] -= zero;
+            }
+            unchargedBytes += wanted(slab).merge(sorted, from, to);
+        }
+        spend(count);
+    }
 
- private Wanted wanted(int slab) {
+    private Wanted wanted(int slab) {
         if (bySlab[slab] == null) {
             bySlab[slab] = new Wanted(homes.slots(slab), care == Care.PLACES);
         }

@@ -163,13 +163,13 @@ public final class TagTable {
     /** Writes each row's home, plus what it gives: 1 if they were stored, or else 0. */
     private int readHomes(SlabView slab, Rows source, int[] rows, int count, long[] into) {
         if (source instanceof LooseRows tail) {
- int[] known = slab.tailAids.homes(link, tail);
- for (int i = 0; i < count; i++) {
- into[i] = known[rows[i]];
- }
- return 1;
- }
- Run.LinkedHomes linked = slab.run.retain(link);
+            int[] known = slab.tailAids.homes(link, tail);
+            for (int i = 0; i < count; i++) {
+                into[i] = known[rows[i]];
+            }
+            return 1;
+        }
+        Run.LinkedHomes linked = slab.run.retain(link);
         if (linked == null) {
             link.readHomes(source, rows, count, into);
             return 0;

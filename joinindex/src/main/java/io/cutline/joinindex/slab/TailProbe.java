@@ -1,10 +1,10 @@
 package io.cutline.joinindex.slab;
 
-import org.apache.lucene.util.ArrayUtil;
-import java.util.function.IntPredicate;
-import io.cutline.core.knob.Knob;
 import io.cutline.core.cpu.Effort;
+import io.cutline.core.knob.Knob;
 import java.lang.invoke.VarHandle;
+import java.util.function.IntPredicate;
+import org.apache.lucene.util.ArrayUtil;
 
 /**
  * Finds the rows of some members in a tail. It follows many {@link TailChains} in step, so that their cache misses overlap,
@@ -13,6 +13,7 @@ import java.lang.invoke.VarHandle;
 final class TailProbe {
     /** To follow one chain costs about as much as to sweep so many rows. */
     private static final Knob ROWS_PER_CHAIN = new Knob("tail_probe.rows_per_chain", 48, 0);
+
     private static final int CHAINS_AT_ONCE = 256;
 
     private final Sight sight;

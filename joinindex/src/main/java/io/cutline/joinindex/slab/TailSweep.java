@@ -1,7 +1,7 @@
 package io.cutline.joinindex.slab;
 
-import java.util.Arrays;
 import io.cutline.core.cpu.Effort;
+import java.util.Arrays;
 import java.util.function.IntPredicate;
 import org.apache.lucene.util.ArrayUtil;
 
@@ -15,7 +15,8 @@ final class TailSweep {
         boolean accept(int row, int handle);
     }
 
-    // By block, from the first that is wanted: the slots that are, and the last entry with any, plus one. The place after the last
+    // By block, from the first that is wanted: the slots that are, and the last entry with any, plus one. The place
+    // after the last
     // stands for every other block. Both are all 0 between sweeps.
     private long[] slotsOfBlock = {};
     private int[] lastEntries = {};
@@ -47,7 +48,8 @@ final class TailSweep {
         try {
             boolean more = true;
             for (int zone = (tail.size() - 1) / TailZones.ZONE_ROWS; zone >= 0 && more; zone--) {
-                more = !zones.test(zone) || give(tail.keys(), findCandidates(tail, zone, first, blocks), first, hits, out);
+                more = !zones.test(zone)
+                        || give(tail.keys(), findCandidates(tail, zone, first, blocks), first, hits, out);
             }
         } finally {
             Arrays.fill(slotsOfBlock, 0, blocks, 0);
@@ -59,7 +61,9 @@ final class TailSweep {
         int[] slots = tail.keys();
         long[] wanted = slotsOfBlock;
         int found = 0;
-        for (int row = TailZones.ZONE_ROWS * zone, end = Math.min(tail.size(), row + TailZones.ZONE_ROWS); row < end; row++) {
+        for (int row = TailZones.ZONE_ROWS * zone, end = Math.min(tail.size(), row + TailZones.ZONE_ROWS);
+                row < end;
+                row++) {
             int slot = slots[row];
             candidates[found] = row;
             found += (int) (wanted[Math.min(((slot >>> 6) - firstBlock) & Integer.MAX_VALUE, blocks)] >>> slot) & 1;
@@ -72,7 +76,9 @@ final class TailSweep {
         for (int i = found - 1; i >= 0; i--) {
             int row = candidates[i];
             int slot = slots[row];
-            for (int entry = lastEntries[(slot >>> 6) - firstBlock] - 1; entry >= 0; entry = earlierEntries[entry] - 1) {
+            for (int entry = lastEntries[(slot >>> 6) - firstBlock] - 1;
+                    entry >= 0;
+                    entry = earlierEntries[entry] - 1) {
                 if ((hits[entry] >>> slot & 1) != 0 && !out.accept(row, entry << 6 | (slot & 63))) {
                     return false;
                 }

@@ -18,7 +18,7 @@ public final class Wanted {
 
     private static final int MOST_ENTRIES = 1 << 25;
     private static final int FEW_STRAYS_SHARE = 4;
- private static final int MERGED_SHARE = 4;
+    private static final int MERGED_SHARE = 4;
     private static final int BLOCKS_PER_DENSE_ENTRY = 16;
 
     int[] blocks = {};
@@ -73,55 +73,55 @@ public final class Wanted {
     }
 
     /** Makes room for so many more entries, and a few to be merged. Gives how many more bytes it takes. */
- int reserve(int entries) {
- if (entries > MOST_ENTRIES - count) {
- throw new NoRoomException();
- }
- return count + entries > blocks.length ? resize(count + entries + entries / MERGED_SHARE + 16) : 0;
- }
+    int reserve(int entries) {
+        if (entries > MOST_ENTRIES - count) {
+            throw new NoRoomException();
+        }
+        return count + entries > blocks.length ? resize(count + entries + entries / MERGED_SHARE + 16) : 0;
+    }
 
- /** As {@link #add}, for a block that is not below any so far, and where there is room. */
- void append(int block, long some, int code) {
- members += Long.bitCount(some);
- if (block < blockLimit && codes[count - 1] == code) {
- slots[count - 1] |= some;
- } else {
- blocks[count] = block;
- slots[count] = some;
- codes[count] = code;
- inOrder = ++count;
- blockLimit = block + 1;
- }
- }
+    /** As {@link #add}, for a block that is not below any so far, and where there is room. */
+    void append(int block, long some, int code) {
+        members += Long.bitCount(some);
+        if (block < blockLimit && codes[count - 1] == code) {
+            slots[count - 1] |= some;
+        } else {
+            blocks[count] = block;
+            slots[count] = some;
+            codes[count] = code;
+            inOrder = ++count;
+            blockLimit = block + 1;
+        }
+    }
 
- /**
- * Puts some members among entries that are in order and have no places. Gives how many more bytes it takes.
- *
- * @param sorted each has its slot in the high half, and its code in the low
- */
- int merge(long[] sorted, int from, int to) {
- assert inOrder == count && done == null && !keepsPlaces;
- int bytes = reserve(to - from);
- for (int next = to - 1, end = count; next >= from; next--) {
- int slot = (int) (sorted[next] >>> Integer.SIZE);
- int shift = next - from + 1;
- for (; end > 0 && blocks[end - 1] > slot >>> 6; end--) {
- blocks[end - 1 + shift] = blocks[end - 1];
- slots[end - 1 + shift] = slots[end - 1];
- codes[end - 1 + shift] = codes[end - 1];
- }
- blocks[end - 1 + shift] = slot >>> 6;
- slots[end - 1 + shift] = 1L << slot;
- codes[end - 1 + shift] = (int) sorted[next];
- }
- members += to - from;
- count += to - from;
- inOrder = count;
- blockLimit = blocks[count - 1] + 1;
- return bytes;
- }
+    /**
+     * Puts some members among entries that are in order and have no places. Gives how many more bytes it takes.
+     *
+     * @param sorted each has its slot in the high half, and its code in the low
+     */
+    int merge(long[] sorted, int from, int to) {
+        assert inOrder == count && done == null && !keepsPlaces;
+        int bytes = reserve(to - from);
+        for (int next = to - 1, end = count; next >= from; next--) {
+            int slot = (int) (sorted[next] >>> Integer.SIZE);
+            int shift = next - from + 1;
+            for (; end > 0 && blocks[end - 1] > slot >>> 6; end--) {
+                blocks[end - 1 + shift] = blocks[end - 1];
+                slots[end - 1 + shift] = slots[end - 1];
+                codes[end - 1 + shift] = codes[end - 1];
+            }
+            blocks[end - 1 + shift] = slot >>> 6;
+            slots[end - 1 + shift] = 1L << slot;
+            codes[end - 1 + shift] = (int) sorted[next];
+        }
+        members += to - from;
+        count += to - from;
+        inOrder = count;
+        blockLimit = blocks[count - 1] + 1;
+        return bytes;
+    }
 
- private int resize(int wanted) {
+    private int resize(int wanted) {
         int before = blocks.length;
         if (count >= MOST_ENTRIES) {
             throw new NoRoomException();
@@ -133,17 +133,17 @@ public final class Wanted {
         firstPlaces = Arrays.copyOf(firstPlaces, length);
         done = done == null ? null : Arrays.copyOf(done, length);
         return BYTES_PER_ENTRY * (length - before);
- }
+    }
 
- private int grow() {
- if (!keepsPlaces && lastOfBlock == null && count > Math.max(Long.SIZE, keys.size() >>> 8)) {
- lastOfBlock = new int[(keys.size() >>> 6) + 1];
- for (int entry = 0; entry < count; entry++) {
- lastOfBlock[blocks[entry]] = entry + 1;
- }
- }
- return resize(2 * count + 16);
- }
+    private int grow() {
+        if (!keepsPlaces && lastOfBlock == null && count > Math.max(Long.SIZE, keys.size() >>> 8)) {
+            lastOfBlock = new int[(keys.size() >>> 6) + 1];
+            for (int entry = 0; entry < count; entry++) {
+                lastOfBlock[blocks[entry]] = entry + 1;
+            }
+        }
+        return resize(2 * count + 16);
+    }
 
     /**
      * Sorts the entries by block, so that each line of memory is fetched once. Those of a block keep their order.
@@ -280,7 +280,7 @@ public final class Wanted {
         same.codes = codes;
         same.firstPlaces = firstPlaces;
         same.count = count;
- same.members = members;
+        same.members = members;
         same.blockLimit = blockLimit;
         same.inOrder = inOrder;
         same.done = done == null ? null : done.clone();
@@ -304,12 +304,13 @@ public final class Wanted {
     /** Only these of each entry's slots, with their codes. */
     Wanted withOnly(long[] chosen) {
         Wanted some = none();
- int kept = 0;
- for (int entry = 0; entry < count; entry++) {
- kept += chosen[entry] != 0 ? 1 : 0;
- }
- some.resize(kept);
- for (int entry = 0; entry < count; entry++) { if (chosen[entry] != 0) {
+        int kept = 0;
+        for (int entry = 0; entry < count; entry++) {
+            kept += chosen[entry] != 0 ? 1 : 0;
+        }
+        some.resize(kept);
+        for (int entry = 0; entry < count; entry++) {
+            if (chosen[entry] != 0) {
                 some.add(blocks[entry], chosen[entry], codes[entry], 0);
             }
         }
@@ -504,7 +505,7 @@ public final class Wanted {
             some.firstPlaces = Arrays.copyOfRange(firstPlaces, from, to);
             some.done = done == null ? null : Arrays.copyOfRange(done, from, to);
             some.count = to - from;
- some.members = members * some.count / count;
+            some.members = members * some.count / count;
             some.inOrder = some.count;
             some.blockLimit = blocks[to - 1] + 1;
             all.add(some);

@@ -45,6 +45,10 @@ class ClassLayoutTest {
                         2 << random.nextInt(7),
                         "cells.least_rows_of_section",
                         1 << random.nextInt(5),
+                        "tail_probe.rows_per_chain",
+                        48 * random.nextInt(2),
+                        "numbered_grades.most_changes",
+                        4 << random.nextInt(12),
                         "homes.keys_per_copy",
                         1 << random.nextInt(6)),
                 _ -> false));
@@ -71,6 +75,8 @@ class ClassLayoutTest {
                     model.replaceOrigin(random);
                 } else if (lot == 2) {
                     model.origin.forgetLog();
+                } else if (lot < 6) {
+                    model.renumber(random);
                 } else if (lot < 50) {
                     keepUp(model, random, () -> interrupt(model, random));
                 }

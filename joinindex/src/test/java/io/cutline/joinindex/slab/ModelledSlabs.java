@@ -10,11 +10,14 @@ import io.cutline.core.memory.MemoryUse;
 import io.cutline.shard.column.CodeDictionary;
 import io.cutline.shard.column.ColumnCache;
 import io.cutline.shard.join.KeyIds;
+import io.cutline.shard.numbering.KnownNumbers;
+import io.cutline.shard.numbering.NumberingName;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -22,6 +25,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
@@ -86,6 +90,11 @@ final class ModelledSlabs implements AutoCloseable {
     /** How many keys were known to have a row by their bounds alone. */
     final AtomicInteger keysDecided = new AtomicInteger();
 
+    private final NumberDirectory directory = new NumberDirectory(2);
+
+    /** By shard of the origin. */
+    private final AtomicReferenceArray<LearntNumbers> numberings = new AtomicReferenceArray<>(2);
+
     volatile PlainClasses origin;
     Slabs slabs;
     private volatile long followed;
@@ -109,6 +118,7 @@ final class ModelledSlabs implements AutoCloseable {
             rows.add(anyRow(random));
             rows.getLast().addTo(loaded, row);
         }
+        IntStream.range(0, numberings.length()).forEach(shard -> renumber(shard, random));
         followed = loadedRows - 1L;
         floor = followed;
         try (Loader loader = slabs.loader()) {
@@ -266,6 +276,7 @@ final class ModelledSlabs implements AutoCloseable {
                 .toArray();
         int[][] members = classes.asOf(cut);
         checkVerdicts(sight, seqNo, random);
+        checkMembers(sight, seqNo, random);
         int way = random.nextInt(4);
         Optional<Slabs.Held> held = slabs.hold(homes -> way == 0
                 ? Optional.of(byKeys(homes, members, tagOfClass))
@@ -278,6 +289,7 @@ final class ModelledSlabs implements AutoCloseable {
             meanwhile.run();
             assertThat(pairs(found, sight)).isEqualTo(plainPairs(members, tagOfClass, seqNo));
             checkTotals(found, sight, plainPairs(members, tagOfClass, seqNo), random);
+            checkZones(found, sight, random);
             if (way == 1) {
                 checkCeilings(found, sight, plainPairs(members, tagOfClass, seqNo), random);
                 found.sought().firstsFrom(0);
@@ -294,28 +306,134 @@ final class ModelledSlabs implements AutoCloseable {
 
     /** A key is decided only if plain loops agree. */
     private void checkVerdicts(Sight sight, long seqNo, RandomGenerator random) {
-        var range = new SectionTotals.Range(
-                time, anyTime(random), random.nextInt(4) > 0 ? Long.MAX_VALUE : anyTime(random));
+        var range = anyRange(random);
         int[] ids = IntStream.range(0, keys).toArray();
         long[] matched = new long[Math.ceilDiv(keys, Long.SIZE)];
         int undecided = slabs.verdicts(range, sight)
                 .map(verdicts -> verdicts.decide(ids, keys, matched, new int[keys]))
                 .orElse(keys);
-        BitSet expected = new BitSet();
-        synchronized (rows) {
-            for (Row row : rows.subList(0, (int) seqNo + 1)) {
-                Long at = row.key == KeyIds.NONE || row.endedAt <= seqNo ? null : row.values[0];
-                if (at != null && at >= range.low() && at <= range.high()) {
-                    expected.set(row.key);
-                }
-            }
-        }
+        BitSet expected = keysWithin(range, seqNo);
         Arrays.stream(ids, 0, undecided).forEach(expected::clear);
         if (floor <= seqNo) {
             assertThat(BitSet.valueOf(matched))
                     .as("the keys with a row within %s", range)
                     .isEqualTo(expected);
             keysDecided.addAndGet(expected.cardinality());
+        }
+    }
+
+    private SectionTotals.Range anyRange(RandomGenerator random) {
+        return new SectionTotals.Range(time, anyTime(random), random.nextInt(4) > 0 ? Long.MAX_VALUE : anyTime(random));
+    }
+
+    private static boolean isWithin(Long at, SectionTotals.Range range) {
+        return at != null && at >= range.low() && at <= range.high();
+    }
+
+    private BitSet keysWithin(SectionTotals.Range range, long seqNo) {
+        BitSet found = new BitSet();
+        synchronized (rows) {
+            for (Row row : rows.subList(0, (int) seqNo + 1)) {
+                if (row.key != KeyIds.NONE && row.endedAt > seqNo && isWithin(row.values[0], range)) {
+                    found.set(row.key);
+                }
+            }
+        }
+        return found;
+    }
+
+    /** Begins a new epoch of one of the origin's shards. It is part of the upkeep. */
+    void renumber(RandomGenerator random) {
+        renumber(random.nextInt(numberings.length()), random);
+    }
+
+    private void renumber(int shard, RandomGenerator random) {
+        var name = new NumberingName(new UUID(1, 1), shard, "key", random.nextLong(), 0, 0);
+        numberings.set(
+                shard,
+                new LearntNumbers(
+                        new KnownNumbers(name),
+                        random.ints(random.nextInt(64, 200), KeyIds.NONE, keys).toArray()));
+        directory.follow(List.of(numberings.get(shard)), keys, () -> {});
+    }
+
+    /** Some numbers are found to have a row within a range just if plain loops find one for their keys. */
+    private void checkMembers(Sight sight, long seqNo, RandomGenerator random) {
+        var range = anyRange(random);
+        LearntNumbers numbers = numberings.get(random.nextInt(numberings.length()));
+        BitSet chosen = BitSet.valueOf(random.longs(4).toArray()).get(0, numbers.count());
+        long[] words = chosen.toLongArray();
+        MemberHomes[] members = {null};
+        Optional<Slabs.Held> held = slabs.hold(homes -> {
+            members[0] = new MemberHomes(homes, slabs.verdicts(range, sight).orElse(null), directory, _ -> {});
+            IntStream.range(0, words.length).forEach(block -> members[0].add(numbers, block, words[block]));
+            Sought sought = new Sought(homes, Sought.Care.NONE, false, _ -> {});
+            members[0].seek(sought);
+            return Optional.of(sought.finish());
+        });
+        try (Slabs.Held found = held.orElse(null)) {
+            if (found == null || floor > seqNo) {
+                return;
+            }
+            Probe probe = new Probe(sight, 512);
+            for (int slab = 0; slab < found.views().length; slab++) {
+                SlabView view = found.views()[slab];
+                if (view != null) {
+                    Wanted wanted = found.sought().of(slab).fresh();
+                    probe.tail(view, wanted, keepingFirsts(view.tailRows(), wanted, range));
+                    probe.run(
+                            view,
+                            wanted,
+                            List.of(),
+                            Probe.Detail.MEMBERS,
+                            keepingFirsts(view.runRows(), wanted, range));
+                    members[0].noteMatched(slab, wanted);
+                }
+            }
+        }
+        BitSet matched = new BitSet();
+        members[0].forEachMatched(
+                (first, bits) -> BitSet.valueOf(new long[] {bits}).stream().forEach(bit -> matched.set(first + bit)));
+        BitSet withRows = keysWithin(range, seqNo);
+        int[] ids = chosen.stream().map(numbers::id).toArray();
+        assertThat(matched.stream().toArray())
+                .as("the members with a row within %s", range)
+                .isEqualTo(IntStream.range(0, ids.length)
+                        .filter(place -> ids[place] != KeyIds.NONE && withRows.get(ids[place]))
+                        .toArray());
+    }
+
+    private Probe.Matches keepingFirsts(Rows source, Wanted wanted, SectionTotals.Range range) {
+        return (found, handles, count) -> {
+            for (int i = 0; i < count; i++) {
+                if (isWithin(valueOf(List.of((int) RowName.seqNo(source.name(found[i]))), 0), range)) {
+                    wanted.keepFirsts(new int[] {found[i]}, new int[] {handles[i]}, 1);
+                }
+            }
+            return true;
+        };
+    }
+
+    /** To pass over the zones of a tail that lie outside a range loses no row within it, and no NULL. */
+    private void checkZones(Slabs.Held held, Sight sight, RandomGenerator random) {
+        var range = anyRange(random);
+        Predicate<List<Integer>> matters = pair -> valueOf(pair, 0) == null || isWithin(valueOf(pair, 0), range);
+        Probe probe = new Probe(sight, 512);
+        for (int slab = 0; slab < held.views().length; slab++) {
+            SlabView view = held.views()[slab];
+            if (view != null) {
+                Wanted wanted = held.sought().of(slab);
+                List<List<Integer>> all = new ArrayList<>();
+                List<List<Integer>> some = new ArrayList<>();
+                probe.tail(view, wanted, into(all, view.tailRows(), wanted));
+                probe.tail(
+                        view,
+                        wanted,
+                        view.zonesWithin(time, range::low, range::high),
+                        into(some, view.tailRows(), wanted));
+                assertThat(new HashSet<>(some))
+                        .containsAll(all.stream().filter(matters).toList());
+            }
         }
     }
 

@@ -1,9 +1,9 @@
 package io.cutline.shard.numbering;
 
-import java.util.stream.IntStream;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntBinaryOperator;
+import java.util.stream.IntStream;
 
 /** Finds the tags of {@link PassingClasses} for rows or classes whose codes its user knows by small numbers of its own. Thread-safe. */
 public final class ClassTagger {
@@ -17,7 +17,7 @@ public final class ClassTagger {
     private final int[] open;
 
     private final int allBoxes;
- private final int[] tagging;
+    private final int[] tagging;
 
     /** @param numberOf gives the user's number for the code at a place of an axis, or a negative one if it has none */
     public ClassTagger(PassingClasses classes, IntBinaryOperator numberOf) {
@@ -29,8 +29,10 @@ public final class ClassTagger {
         boxes = new int[axes.size()][];
         digits = new int[axes.size()][];
         open = new int[axes.size()];
-        tagging = IntStream.range(0, axes.size()).filter(axis -> axes.get(axis).tags()).toArray();
- int weight = 1;
+        tagging = IntStream.range(0, axes.size())
+                .filter(axis -> axes.get(axis).tags())
+                .toArray();
+        int weight = 1;
         for (int axis = axes.size() - 1; axis >= 0; axis--) {
             List<ClassCode> codes = axes.get(axis).codes();
             int[] numbers = new int[codes.size()];
@@ -76,15 +78,15 @@ public final class ClassTagger {
     }
 
     /** As {@link #tagOf}, for a row that is known to pass. It reads only the axes that tag. */
- public int tagOfPassing(int[][] numbers, int row) {
- int tag = 0;
- for (int axis : tagging) {
- tag += digits[axis][numbers[axis][row]];
- }
- return tag;
- }
+    public int tagOfPassing(int[][] numbers, int row) {
+        int tag = 0;
+        for (int axis : tagging) {
+            tag += digits[axis][numbers[axis][row]];
+        }
+        return tag;
+    }
 
- /** Whether any class with this code may pass. */
+    /** Whether any class with this code may pass. */
     public boolean admits(int axis, int number) {
         return boxesOf(axis, number) != 0;
     }

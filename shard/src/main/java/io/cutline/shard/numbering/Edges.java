@@ -21,9 +21,9 @@ final class Edges {
     private static final int MOST_EDGES_IN_CHUNK = 12 * CHUNK_WORDS;
 
     /** So few never fill a chunk with edges. */
- static final int FEW_NUMBERS = MOST_EDGES_IN_CHUNK / 2;
+    static final int FEW_NUMBERS = MOST_EDGES_IN_CHUNK / 2;
 
- /** Takes the words that are not 0, in order. */
+    /** Takes the words that are not 0, in order. */
     interface Words {
         void accept(int block, long keys);
     }
@@ -74,24 +74,26 @@ final class Edges {
     }
 
     /** The same bytes for no more than {@link #FEW_NUMBERS}, which rise, without a bitmap as long as the highest. */
- static byte[] encode(int[] numbers) {
- Bytes out = new Bytes();
- int last = 0;
- for (int next = 0; next < numbers.length; ) {
- long carry = 0;
- for (int block = numbers[next] >>> 6; carry != 0 || (next < numbers.length && numbers[next] >>> 6 == block); block++) {
- long word = 0;
- for (; next < numbers.length && numbers[next] >>> 6 == block; next++) {
- word |= 1L << numbers[next];
- }
- last = writeGaps(word ^ (word << 1 | carry), block << 6, last, out);
- carry = word >>> 63;
- }
- }
- return out.toArray();
- }
+    static byte[] encode(int[] numbers) {
+        Bytes out = new Bytes();
+        int last = 0;
+        for (int next = 0; next < numbers.length; ) {
+            long carry = 0;
+            for (int block = numbers[next] >>> 6;
+                    carry != 0 || (next < numbers.length && numbers[next] >>> 6 == block);
+                    block++) {
+                long word = 0;
+                for (; next < numbers.length && numbers[next] >>> 6 == block; next++) {
+                    word |= 1L << numbers[next];
+                }
+                last = writeGaps(word ^ (word << 1 | carry), block << 6, last, out);
+                carry = word >>> 63;
+            }
+        }
+        return out.toArray();
+    }
 
- private static void writePlain(long[] edges, long busy, int block, Bytes out) {
+    private static void writePlain(long[] edges, long busy, int block, Bytes out) {
         out.put(PLAIN);
         out.putCount(block);
         for (int i = 0; i < CHUNK_WORDS; i++) {

@@ -100,11 +100,12 @@ public record NumberSet(Extent extent, int size, byte[] edgeBytes, byte[] codeBy
      */
     public static NumberSet of(Extent extent, int[] numbers, int[] codes) {
         byte[] edges = numbers.length <= Edges.FEW_NUMBERS ? Edges.encode(numbers) : edgesOfMany(numbers);
- return new NumberSet(extent, numbers.length, edges, CodeRuns.encode(codes, codes.length, IntUnaryOperator.identity()));
- }
+        return new NumberSet(
+                extent, numbers.length, edges, CodeRuns.encode(codes, codes.length, IntUnaryOperator.identity()));
+    }
 
- private static byte[] edgesOfMany(int[] numbers) {
- int firstChunk = numbers[0] >>> 12;
+    private static byte[] edgesOfMany(int[] numbers) {
+        int firstChunk = numbers[0] >>> 12;
         SparseBits bits = new SparseBits();
         bits.reset((numbers[numbers.length - 1] >>> 6) + 1 - (firstChunk << 6));
         for (int number : numbers) {
