@@ -1,5 +1,6 @@
 package io.cutline.joinindex.scan;
 
+import io.cutline.shard.scan.Ranking;
 import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
 import io.cutline.core.expr.SortKey;
@@ -41,7 +42,9 @@ final class SlabMorsels implements Morsels {
     private final OpenJoin open;
     private final List<List<SlabScan.Work>> morsels = new ArrayList<>();
 
-    private final AtomicBoolean askedForSums = new AtomicBoolean();
+    private final List<SlabScan.Work> wholeSlabs = new ArrayList<>();
+
+ private final AtomicBoolean askedForSums = new AtomicBoolean();
 
     /** About how many rows its members have. */
     private long allRows;
@@ -57,7 +60,8 @@ final class SlabMorsels implements Morsels {
         if (open.join().givesPlaces() && open.join().classes().isPresent()) {
             takeHeaviest(all);
         }
-        divide(all);
+        wholeSlabs.addAll(all);
+ divide(all);
     }
 
     /** Keys are given so that the largest can be found. With those in a first morsel, their sums rule out most of the others. */
@@ -75,6 +79,7 @@ final class SlabMorsels implements Morsels {
         heaviest.removeIf(work -> work.wanted().isEmpty());
         if (!heaviest.isEmpty()) {
             morsels.add(heaviest);
+ wholeSlabs.addAll(heaviest);
         }
     }
 
@@ -107,10 +112,26 @@ final class SlabMorsels implements Morsels {
     @Override
     public long scan(int morsel, Optional<SortKey> first, Scanner.Rows sink) {
         Optional<SortKey> sort = first.filter(this::isRanked);
-        SlabScan scan = scans.apply(sort, sink.memory());
-        scan.run(morsels.get(morsel), sort, sink);
-        return scan.visited();
-    }
+        if (sort.isPresent()) {
+ return scanBest(morsel, sort.get(), sink);
+ }
+ SlabScan scan = scans.apply(sort, sink.memory());
+ scan.run(morsels.get(morsel), sort, sink);
+ return scan.visited();
+ }
+
+ /** The first morsel takes the tails of all. Their newest rows often give a bound that leaves the others nothing to do. */
+ private long scanBest(int morsel, SortKey sort, Scanner.Rows sink) {
+ Stored column = projected.columns().get(query.fields().apply(sort.column()));
+ long lowest = Ranking.of(sort).ofBound(sink.bound());
+ List<SlabScan.Work> runs = morsels.get(morsel).stream().filter(work -> Ranking.of(sort).ofColumn(work.slab().runRows().codes(column)) >= lowest).toList();
+ if (morsel > 0 && runs.isEmpty()) {
+ return 0;
+ }
+ SlabScan scan = scans.apply(Optional.of(sort), sink.memory());
+ scan.best(morsel == 0 ? wholeSlabs : List.of(), runs, sort, sink);
+ return scan.visited();
+ }
 
     @Override
     public Optional<Totaller> totaller(Totaller.Request request, MemoryAccount memory) {

@@ -92,15 +92,21 @@ final class SlabScan {
 
     /** Says whether the sink wants more. */
     boolean run(List<Work> work, Optional<SortKey> sort, Scanner.Rows sink) {
-        SlabOutput output = new SlabOutput(query, projected.ids(), further, sink);
         if (sort.isEmpty() || query.oneRowEach()) {
+ SlabOutput output = new SlabOutput(query, projected.ids(), further, sink);
             return work.stream().allMatch(each -> give(each, output)) && output.flush();
         }
-        SharedField field = query.fields().apply(sort.get().column());
-        BestRuns best = new BestRuns(field, Ranking.of(sort.get()), further, output, sink);
-        // Sorts mostly ask for the newest rows, so the tails' bound often spares whole runs.
+        return best(work, work, sort.get(), sink);
+    }
+
+    /** Gives a sorting sink the rows that it may want of some tails and some runs, and says whether it wants more. */
+    boolean best(List<Work> tails, List<Work> runs, SortKey sort, Scanner.Rows sink) {
+        SharedField field = query.fields().apply(sort.column());
+        SlabOutput output = new SlabOutput(query, projected.ids(), further, sink);
+        BestRuns best = new BestRuns(field, Ranking.of(sort), further, output, sink);
         Stored column = projected.columns().get(field);
-        for (Work each : work) {
+        // Sorts mostly ask for the newest rows, so the tails' bound often spares whole runs.
+        for (Work each : tails) {
             if (!tail(each.slab(), each.wanted(), best.withinBound(each.slab(), column), best::add)) {
                 return false;
             }
@@ -108,7 +114,7 @@ final class SlabScan {
         if (!best.send()) {
             return false;
         }
-        for (Work each : work) {
+        for (Work each : runs) {
             SlabRows run = runOf(each.slab(), each.wanted());
             if (best.mayWant(run) && bind(run, true)) {
                 maskTests.addFirst(best.withinBound(run, column));

@@ -2,13 +2,12 @@ package io.cutline.joinindex.slab;
 
 import io.cutline.core.knob.Knob;
 import java.util.Arrays;
-import java.util.function.IntUnaryOperator;
 import org.apache.lucene.internal.hppc.IntArrayList;
 import org.apache.lucene.util.ArrayUtil;
 
 /** The classes of one slab's slots. A <i>cell</i> is a stretch of slots of one class. Its {@link Listing} says who may change it. */
 final class Cells {
-    private static final int CELLS_AT_ONCE = 256;
+    
 
     /** Fewer rows are as soon read. */
     private static final Knob LEAST_ROWS_OF_SECTION = new Knob("cells.least_rows_of_section", 96, 1);
@@ -25,9 +24,17 @@ final class Cells {
     private int[] classes = {};
     private int count;
 
-    // The classes that have a cell, and the words of that set which are not 0.
-    private final GrowingBits present = new GrowingBits();
-    private final IntArrayList presentWords = new IntArrayList();
+    /** The classes that have a cell. */
+ private final GrowingBits present = new GrowingBits();
+
+ /** Those that have got one since it was sealed. */
+ private GrowingBits later = new GrowingBits();
+
+ /** The cells that it had then, each below its class. Sorted. */
+ private long[] byClass = {};
+
+ /** For each 64 classes, where theirs begin there, and then where the last end. */
+ private int[] firstOfWord = {0};
     private int distinctClasses;
 
     Partners partners = Partners.NONE;
@@ -54,9 +61,7 @@ final class Cells {
     }
 
     private void notePresent(int ofClass) {
-        if (present.word(ofClass >>> 6) == 0) {
-            presentWords.add(ofClass >>> 6);
-        }
+        later.add(ofClass);
 
         distinctClasses += present.has(ofClass) ? 0 : 1;
         present.add(ofClass);
@@ -107,51 +112,71 @@ final class Cells {
         return sections.toArray();
     }
 
-    /**
-     * Adds the cells of the classes that pass in rising order, each as its first slot, the one after its last, and its tag. Neighbours with
-     * one tag are one. To read every cell's class in turn costs less than a cache miss for each that passes.
-     */
-    void choose(long[] passing, IntUnaryOperator tagOfClass, IntArrayList into) {
-        if (!hasAny(passing)) {
-            return;
+    /** Lists the cells so far by their classes. Those that come later are all read for any scan that wants one of their classes. */
+    void seal() {
+        byClass = new long[count];
+        Arrays.setAll(byClass, cell -> (long) classes[cell] << Integer.SIZE | cell);
+        Arrays.sort(byClass);
+        firstOfWord = new int[count == 0 ? 1 : wordOf(byClass[count - 1]) + 2];
+        for (long cell : byClass) {
+            firstOfWord[wordOf(cell) + 1]++;
         }
-        int[] ofCell = classes;
-        int[] chosen = new int[CELLS_AT_ONCE];
-        int end = -1;
-        for (int first = 0; first < count; first += CELLS_AT_ONCE) {
-            int found = 0;
-            for (int cell = first, last = Math.min(count, first + CELLS_AT_ONCE); cell < last; cell++) {
-                int word = ofCell[cell] >>> 6;
-                chosen[found] = cell;
-                found += word < passing.length ? (int) (passing[word] >>> ofCell[cell]) & 1 : 0;
-            }
-            for (int i = 0; i < found; i++) {
-                int cell = chosen[i];
-                int tag = tagOfClass.applyAsInt(ofCell[cell]);
-                if (starts[cell] == end && into.get(into.size() - 1) == tag) {
-                    into.set(into.size() - 2, starts[cell + 1]);
-                } else {
-                    into.add(starts[cell], starts[cell + 1]);
-                    into.add(tag);
+        for (int word = 1; word < firstOfWord.length; word++) {
+            firstOfWord[word] += firstOfWord[word - 1];
+        }
+        later = new GrowingBits();
+    }
+
+    private static int wordOf(long classAndCell) {
+        return (int) (classAndCell >>> Integer.SIZE) >>> 6;
+    }
+
+    /**
+     * Adds the cells whose classes pass, in rising order.
+     *
+     * @param passing a bit for each class that does
+     * @param words those of its words that are not 0
+     */
+    void choose(long[] passing, int[] words, IntArrayList into) {
+        boolean anyLater = false;
+        for (int word : words) {
+            if ((passing[word] & present.word(word)) != 0) {
+                anyLater |= (passing[word] & later.word(word)) != 0;
+                if (word + 1 < firstOfWord.length) {
+                    chooseSealed(firstOfWord[word], firstOfWord[word + 1], passing[word], into);
                 }
-                end = starts[cell + 1];
             }
+        }
+        into.sort();
+        if (anyLater) {
+            chooseLater(passing, into);
         }
     }
 
-    private boolean hasAny(long[] passing) {
-        for (int i = 0; i < presentWords.size(); i++) {
-            int word = presentWords.get(i);
-            if (word < passing.length && passing[word] != 0 && (passing[word] & present.word(word)) != 0) {
-                return true;
-            }
+    private void chooseSealed(int from, int to, long passing, IntArrayList into) {
+        into.ensureCapacity(into.size() + to - from);
+        for (int i = from; i < to; i++) {
+            into.buffer[into.elementsCount] = (int) byClass[i];
+            into.elementsCount += (int) (passing >>> (byClass[i] >>> Integer.SIZE)) & 1;
         }
-        return false;
+    }
+
+    private void chooseLater(long[] passing, IntArrayList into) {
+        int end = count;
+        into.ensureCapacity(into.size() + end - byClass.length);
+        int[] ofCell = classes;
+        int[] chosen = into.buffer;
+        int found = into.size();
+        for (int cell = byClass.length; cell < end; cell++) {
+            int word = ofCell[cell] >>> 6;
+            chosen[found] = cell;
+            found += (int) (passing[Math.min(word, passing.length - 1)] >>> ofCell[cell]) & (word - passing.length) >>> 31;
+        }
+        into.elementsCount = found;
     }
 
     long bytes() {
-        return 4L * (starts.length + classes.length)
-                + partners.bytes()
+        return 4L * (starts.length + classes.length + firstOfWord.length) + 8L * byClass.length + later.bytes() + partners.bytes()
                 + listed.bytes()
                 + pointers.bytes()
                 + present.bytes();

@@ -1,5 +1,6 @@
 package io.cutline.joinindex.slab;
 
+import java.util.stream.IntStream;
 import org.apache.lucene.internal.hppc.IntArrayList;
 
 /** Turns the cells of some classes into what a scan seeks, without the slots of excepted keys. For one use. */
@@ -7,10 +8,12 @@ final class ClassFinder {
     private final Homes homes;
     private final ClassChoice.Resolved members;
     private final long[] passing;
-    private final int[] excepted;
+    private final int[] passingWords;
+ private final int[] excepted;
     private final boolean together;
     private final Sought into;
     private int nextExcepted;
+ private final IntArrayList chosenCells = new IntArrayList();
 
     /** The slab's, each as its first slot, the one after its last, and its tag. */
     private final IntArrayList stretches = new IntArrayList();
@@ -30,15 +33,17 @@ final class ClassFinder {
         this.together = together;
         this.into = into;
         passing = members.passing().toLongArray();
+ passingWords = IntStream.range(0, passing.length).filter(word -> passing[word] != 0).toArray();
     }
 
     /** Takes the slabs in rising order. */
     void find(int slab, Cells cells) {
-        stretches.clear();
-        cells.choose(passing, members.tagOfClass(), stretches);
-        if (stretches.isEmpty()) {
-            return;
-        }
+        chosenCells.clear();
+ cells.choose(passing, passingWords, chosenCells);
+ if (chosenCells.isEmpty()) {
+ return;
+ }
+ listStretches(cells);
         int[] all = stretches.buffer;
         int entries = 0;
         for (int i = 0; i < stretches.size(); i += 3) {
@@ -56,7 +61,22 @@ final class ClassFinder {
         }
     }
 
-    private void add(int slab, Cells cells, int from, int to, int tag, Wanted wanted) {
+    /** Neighbouring cells with one tag are one. */
+ private void listStretches(Cells cells) {
+ stretches.clear();
+ for (int i = 0; i < chosenCells.size(); i++) {
+ int cell = chosenCells.get(i);
+ int tag = members.tagOfClass().applyAsInt(cells.classOfCell(cell));
+ if (i > 0 && chosenCells.get(i - 1) == cell - 1 && stretches.get(stretches.size() - 1) == tag) {
+ stretches.set(stretches.size() - 2, cells.start(cell + 1));
+ } else {
+ stretches.add(cells.start(cell), cells.start(cell + 1));
+ stretches.add(tag);
+ }
+ }
+ }
+
+ private void add(int slab, Cells cells, int from, int to, int tag, Wanted wanted) {
         GrowingBits copies = homes.slots(slab).copies;
         int zero = homes.address(slab, 0);
         int partner = together ? cells.partners.firstFrom(from) : 0;

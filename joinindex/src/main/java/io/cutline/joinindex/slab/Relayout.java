@@ -57,7 +57,8 @@ record Relayout(Slots slots, Cells cells, int[] moves) {
         for (int slot = 0; slot < size && classes[oldSlots[slot]] != UNLISTED; slot++) {
             cells.list(slot, classes[oldSlots[slot]], before.pointers.has(oldSlots[slot]));
         }
-        cells.partners = listing.partnersOf(slab, slot -> moves[slot]);
+        cells.seal();
+ cells.partners = listing.partnersOf(slab, slot -> moves[slot]);
         return new Relayout(new Slots(Arrays.stream(oldSlots).map(old::id).toArray()), cells, moves);
     }
 

@@ -7,7 +7,7 @@ import io.cutline.shard.Scanner;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLongArray;
 
-/** The work of a join for some places, in pieces that threads may take at once. All the rows of one key are in one morsel. */
+/** The work of a join for some places, in pieces that threads may take at once. Unless they are scanned for a sort, all the rows of one key are in one morsel. */
 public interface Morsels extends AutoCloseable {
     /** It may be 0. Little work makes one. */
     int count();
