@@ -130,29 +130,24 @@ public final class TagTable {
      */
     public int read(SlabView view, Rows source, int[] rows, int count, boolean always, Found found) {
         long[] positions = found.positions;
-        int[] picked = found.picked;
         int[] tags = found.tags;
         int stored = readHomes(view, source, rows, count, positions);
-        int keep = always ? 1 : 0;
-        int kept = 0;
         int doubts = 0;
         for (int i = 0; i < count; i++) {
             int position = positionOf((int) positions[i] - stored);
             int tag = evenTags[position >>> 6];
-            positions[kept] = position;
-            picked[kept] = i;
-            tags[kept] = tag;
+            positions[i] = position;
+            tags[i] = tag;
             doubts |= tag - NO_TAG;
-            kept += ((tag - NO_TAG) | (NO_TAG - tag)) >>> 31 | keep;
         }
-        if (doubts >= 0) {
-            return kept;
+        if (doubts < 0) {
+            int listed = found.listBelow(NO_TAG, count);
+            if (stored > 0) {
+                findUnknown(source, rows, listed, found);
+            }
+            readUneven(listed, found);
         }
-        if (stored > 0) {
-            findUnknown(source, rows, kept, found);
-        }
-        readUneven(kept, found);
-        return always ? kept : found.keepMatched(kept);
+        return found.pick(count, always, hasRepeats());
     }
 
     private int positionOf(int home) {
@@ -180,25 +175,30 @@ public final class TagTable {
         return 1;
     }
 
-    /** A key may have got its home since they were stored. */
-    private void findUnknown(Rows source, int[] rows, int count, Found found) {
-        int lacking = found.listBelow(UNEVEN, count);
-        if (lacking > 0) {
-            int[] theirs = new int[lacking];
-            Arrays.setAll(theirs, n -> rows[found.picked[found.listed[n]]]);
-            long[] known = new long[lacking];
-            link.readHomes(source, theirs, lacking, known);
-            for (int n = 0; n < lacking; n++) {
-                found.positions[found.listed[n]] = positionOf((int) known[n]);
+    /** Among so many that are listed. A key may have got its home since they were stored. */
+    private void findUnknown(Rows source, int[] rows, int listed, Found found) {
+        int[] lacking = new int[listed];
+        int count = 0;
+        for (int n = 0; n < listed; n++) {
+            lacking[count] = found.listed[n];
+            count += found.tags[found.listed[n]] == UNKNOWN ? 1 : 0;
+        }
+        if (count > 0) {
+            int[] theirs = new int[count];
+            Arrays.setAll(theirs, n -> rows[lacking[n]]);
+            long[] known = new long[count];
+            link.readHomes(source, theirs, count, known);
+            for (int n = 0; n < count; n++) {
+                found.positions[lacking[n]] = positionOf((int) known[n]);
             }
         }
     }
 
-    private void readUneven(int count, Found found) {
+    /** For so many that are listed. */
+    private void readUneven(int uneven, Found found) {
         long[] positions = found.positions;
         int[] listed = found.listed;
         int[] tags = found.tags;
-        int uneven = found.listBelow(NO_TAG, count);
         for (int n = 0; n < uneven; n++) {
             int position = (int) positions[listed[n]];
             tags[listed[n]] = ((int) (present[position >>> 6] >>> position) & 1) + NO_TAG;
@@ -228,7 +228,7 @@ public final class TagTable {
         /** The tag of its first member, or {@link #NO_TAG}. */
         public final int[] tags;
 
-        /** What {@link #laterTags} takes. */
+        /** What {@link #laterTags} takes, if the table {@link #hasRepeats}. */
         public final long[] positions;
 
         private final int[] listed;
@@ -249,13 +249,19 @@ public final class TagTable {
             return size;
         }
 
-        private int keepMatched(int count) {
+        /** Keeps the rows that have a tag, or all, and counts them. Only the first loop waits for what it reads. */
+        private int pick(int count, boolean all, boolean withPositions) {
+            int any = all ? 1 : 0;
             int kept = 0;
             for (int i = 0; i < count; i++) {
-                picked[kept] = picked[i];
-                positions[kept] = positions[i];
-                tags[kept] = tags[i];
-                kept += ~tags[i] >>> 31;
+                picked[kept] = i;
+                kept += ~tags[i] >>> 31 | any;
+            }
+            for (int i = 0; i < kept; i++) {
+                tags[i] = tags[picked[i]];
+            }
+            for (int i = 0; withPositions && i < kept; i++) {
+                positions[i] = positions[picked[i]];
             }
             return kept;
         }
