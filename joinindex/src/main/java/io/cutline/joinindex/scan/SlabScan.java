@@ -242,7 +242,10 @@ final class SlabScan {
                 rowTests.add(condition.on(source.rows.codes(column), scratch));
             }
         }
-        if (passingNames != null) {
+        if (isRun && residue == null) {
+ further.addPrefilters(source.slab, maskTests);
+ }
+ if (passingNames != null) {
             rowTests.add((rows, count) -> keepNamed(source.rows, rows, count));
         }
         if (residue != null) {

@@ -13,6 +13,9 @@ final class ClassFinder {
     private final boolean together;
     private final Sought into;
     private int nextExcepted;
+
+ /** How far it is among the slab's {@link Partners}. */
+ private int partner;
  private final IntArrayList chosenCells = new IntArrayList();
 
     /** The slab's, each as its first slot, the one after its last, and its tag. */
@@ -51,6 +54,7 @@ final class ClassFinder {
         }
         Wanted wanted = into.reserve(slab, entries);
         int firstDetour = ids.size();
+ partner = 0;
         for (int i = 0; i < stretches.size(); i += 3) {
             add(slab, cells, all[i], all[i + 1], all[i + 2], wanted);
         }
@@ -79,7 +83,7 @@ final class ClassFinder {
  private void add(int slab, Cells cells, int from, int to, int tag, Wanted wanted) {
         GrowingBits copies = homes.slots(slab).copies;
         int zero = homes.address(slab, 0);
-        int partner = together ? cells.partners.firstFrom(from) : 0;
+        
         for (int start = from, end; start < to; start = end) {
             int block = start >>> 6;
             end = Math.min(to, (block + 1) << 6);
@@ -88,8 +92,9 @@ final class ClassFinder {
                 chosen &= excepted[nextExcepted] < zero + start ? -1 : ~(1L << excepted[nextExcepted]);
             }
             long elsewhere = chosen & cells.pointers.word(block);
-            if (together) {
-                long accompanied = chosen & copies.word(block);
+            long accompanied = together ? chosen & copies.word(block) : 0;
+ if (accompanied != 0) {
+ partner = cells.partners.firstFrom(start, partner);
                 for (int slot; (slot = cells.partners.slot(partner)) < end; partner++) {
                     accompanied &= cells.partners.mayPass(partner, passing) ? -1 : ~(1L << slot);
                 }

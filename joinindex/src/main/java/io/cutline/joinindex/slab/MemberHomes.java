@@ -42,11 +42,14 @@ public final class MemberHomes {
     private int[] positions = new int[ids.length];
     private int pending;
 
+ /** The later ones have their numbers in place of their ids. */
+ private int withIds;
+
     private final NumberDirectory directory;
     private final long[] hasAndMay = new long[2];
 
     /** The numbers that were last added, and their grades if they have any. */
-    private LearntNumbers graded;
+    private LearntNumbers current;
 
     private NumberedGrades.OfEpoch grades;
 
@@ -90,21 +93,29 @@ public final class MemberHomes {
         if (pending + Long.SIZE > ids.length || count + Long.SIZE > MOST_MEMBERS_OF_CHUNK) {
             lookUp();
         }
-        int[] idOfNumber = numbers.ids();
-        for (long left = undecidedAmong(numbers, block, keys); left != 0; left &= left - 1) {
+        if (!numbers.equals(current)) {
+ findIds();
+ current = numbers;
+ grades = verdicts == null ? null : verdicts.byNumber().of(numbers, directory);
+ }
+ for (long left = undecidedAmong(block, keys); left != 0; left &= left - 1) {
             int bit = Long.numberOfTrailingZeros(left);
-            ids[pending] = idOfNumber[block << 6 | bit];
+            ids[pending] = block << 6 | bit;
             positions[pending++] = count + Long.bitCount(keys & ~(-1L << bit));
         }
         count += Long.bitCount(keys);
     }
 
-    /** It notes those of the others that have rows. */
-    private long undecidedAmong(LearntNumbers numbers, int block, long keys) {
-        if (verdicts != null && !numbers.equals(graded)) {
-            graded = numbers;
-            grades = verdicts.byNumber().of(numbers, directory);
-        }
+    /** In a loop of its own, where the cache misses overlap. */
+ private void findIds() {
+ int[] idOfNumber = withIds < pending ? current.ids() : null;
+ for (; withIds < pending; withIds++) {
+ ids[withIds] = idOfNumber[ids[withIds]];
+ }
+ }
+
+ /** It notes those of the others that have rows. */
+ private long undecidedAmong(int block, long keys) {
         // To fill a word's grades would cost a lone member more than they could save it.
         if (grades == null || Long.bitCount(keys) < LEAST_GRADED.value()) {
             return keys;
@@ -134,6 +145,7 @@ public final class MemberHomes {
     }
 
     private void lookUp() {
+ findIds();
         if (verdicts != null) {
             decideByIds();
         }
@@ -162,7 +174,8 @@ public final class MemberHomes {
         Effort.spend(count + (long) Integer.BYTES * pending);
         count = 0;
         pending = 0;
-    }
+ withIds = 0;
+ }
 
     private int newPage(int page) {
         if (usedWords == words.length) {

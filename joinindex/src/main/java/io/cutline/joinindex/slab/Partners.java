@@ -21,10 +21,14 @@ final class Partners {
         this.classes = classes;
     }
 
-    /** The position of the first from this slot on. */
-    int firstFrom(int slot) {
-        int found =
-                slots.length == 0 || slot > slots[slots.length - 1] ? slots.length : Arrays.binarySearch(slots, slot);
+    /** The position of the first from this slot on, which is not before another. */
+ int firstFrom(int slot, int from) {
+ int low = from;
+ int step = 1;
+ for (; slot(low + step - 1) < slot; step *= 2) {
+ low += step;
+ }
+ int found = Arrays.binarySearch(slots, low, Math.min(slots.length, low + step - 1), slot);
         return found >= 0 ? found : ~found;
     }
 
@@ -40,7 +44,7 @@ final class Partners {
     }
 
     void forget(int slot) {
-        int position = firstFrom(slot);
+        int position = firstFrom(slot, 0);
         if (slot(position) == slot) {
             classes[position] = UNKNOWN;
         }

@@ -104,7 +104,12 @@ final class Planes {
                 : new Between(packing.atLeast(from), packing.atMost(to), negated ? -1 : 0);
     }
 
-    /** For one thread. */
+    /** Which rows are at least some number by the bits up to a plane, given which are by those below. Its own bit is all ones or 0. */
+ static long overrule(long reaching, long plane, long bit) {
+ return reaching ^ ((reaching ^ plane) & (plane ^ bit));
+ }
+
+ /** For one thread. */
     private final class Between implements MaskTest {
         private final long low;
         private final long high;
@@ -232,9 +237,7 @@ final class Planes {
             }
         }
 
-        private static long overrule(long reaching, long plane, long bit) {
-            return reaching ^ ((reaching ^ plane) & (plane ^ bit));
-        }
+        
 
         /** For at most 64 masks. Those that have any are found first, which spares each a branch. */
         private void listTied(int from, int to, int[] words) {

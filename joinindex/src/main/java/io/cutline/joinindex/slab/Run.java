@@ -21,8 +21,8 @@ final class Run {
     /** Sums leave one part in this many of the pool for rewriting slabs. Beyond that they are empty until the next run. */
     private static final int SPARE_SHARE = 8;
 
-    /** Each row's home by a {@link Link}, plus one. 0 says nothing, since a key may get its home later. */
-    record LinkedHomes(BitFields homes, NativeMemory memory) {}
+    /** Each row's home by a {@link Link}, plus one, and its zone among the {@link HomeZones}. 0 says nothing, since a key may get its home later. */
+    record LinkedHomes(BitFields homes, MemorySegment zones, NativeMemory memory) {}
 
     /** Stands for it and its columns, without holding it. */
     volatile Object identity = new Object();
@@ -248,7 +248,8 @@ final class Run {
                 .orElse(null);
         try (NativeMemory _ = earlier == null ? null : earlier.memory()) {
             var writer = new BitFields.Writer(table.size(), Integer.SIZE, own);
-            int[] rows = new int[ROWS_AT_ONCE];
+            MemorySegment zones = own.allocate(HomeZones.bytesFor(table.size()));
+ int[] rows = new int[ROWS_AT_ONCE];
             long[] homes = new long[ROWS_AT_ONCE];
             for (int from = 0; from < table.size(); from += ROWS_AT_ONCE) {
                 checkpoint.run();
@@ -264,9 +265,10 @@ final class Run {
                 }
                 for (int i = 0; i < count; i++) {
                     writer.add(homes[i] + 1);
-                }
+ }
+ link.zones.write(homes, count, from, zones);
             }
-            return new LinkedHomes(writer.finish(), own);
+            return new LinkedHomes(writer.finish(), zones, own);
         } catch (RuntimeException | Error e) {
             own.close();
             throw e;

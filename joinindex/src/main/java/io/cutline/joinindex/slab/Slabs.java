@@ -50,7 +50,7 @@ public final class Slabs implements AutoCloseable {
     private static final Knob FEW_WORN_SLOTS = new Knob("slabs.few_worn_slots", 64, 1);
 
     /** Whatever the shares above, a slab is written afresh once that costs no more than scans have lost to its disorder. */
-    private static final Knob DETOURS_PER_ROW = new Knob("slabs.detours_per_row", 12, 1);
+    private static final Knob DETOURS_PER_ROW = new Knob("slabs.detours_per_row", 16, 1);
 
     private static final Knob ROWS_OF_ANY_REWRITE = new Knob("slabs.rows_of_any_rewrite", 1 << 14, 1);
 

@@ -1,5 +1,7 @@
 package io.cutline.joinindex.slab;
 
+import java.util.OptionalLong;
+import java.util.Optional;
 import io.cutline.core.cpu.Effort;
 import io.cutline.core.memory.MemoryAccount;
 import io.cutline.shard.column.Codes;
@@ -22,6 +24,7 @@ public final class TagTable {
 
     private final Link link;
     private final Homes homes;
+ private final OptionalLong zones;
 
     /** By slab, its first block in the low half, and in the high its last, which is empty. {@link Homes#NONE} has one too. */
     private final long[] ranges;
@@ -45,6 +48,7 @@ public final class TagTable {
     public TagTable(Link link, Sought sought, boolean places, MemoryAccount memory) {
         this.link = link;
         homes = sought.homes();
+ zones = link.zones.having(sought);
         int[] firstBlocks = new int[homes.slabs() + 1];
         for (int slab = 0; slab < homes.slabs(); slab++) {
             Wanted wanted = sought.of(slab);
@@ -90,7 +94,19 @@ public final class TagTable {
         return link;
     }
 
-    private static int tagOf(Wanted wanted, int entry, int bit, boolean places) {
+    /** Clears some of a run's rows that have no member. Empty if it could clear too few. */
+ public Optional<MaskTest> prefilter(SlabView view) {
+ return zones.isEmpty() ? Optional.empty() : Optional.of((words, masks, count) -> {
+ Run.LinkedHomes linked = view.run.retain(link);
+ if (linked != null) {
+ try (NativeMemory _ = linked.memory()) {
+ HomeZones.keep(zones.getAsLong(), linked.zones(), words, masks, count);
+ }
+ }
+ });
+ }
+
+ private static int tagOf(Wanted wanted, int entry, int bit, boolean places) {
         return places ? wanted.place(entry << 6 | bit) : wanted.codes[entry];
     }
 

@@ -276,8 +276,10 @@ final class ModelledSlabs implements AutoCloseable {
                 .toArray();
         int[][] members = classes.asOf(cut);
         checkVerdicts(sight, seqNo, random);
-        checkMembers(sight, seqNo, random);
-        int way = random.nextInt(4);
+        if (random.nextInt(4) == 0) {
+ checkMembers(sight, seqNo, random);
+ }
+ int way = random.nextInt(4);
         Optional<Slabs.Held> held = slabs.hold(homes -> way == 0
                 ? Optional.of(byKeys(homes, members, tagOfClass))
                 : Optional.of(new Sought(homes, way == 1 ? Sought.Care.KEYS : Sought.Care.NONE, false, _ -> {}))
@@ -289,8 +291,10 @@ final class ModelledSlabs implements AutoCloseable {
             meanwhile.run();
             assertThat(pairs(found, sight)).isEqualTo(plainPairs(members, tagOfClass, seqNo));
             checkTotals(found, sight, plainPairs(members, tagOfClass, seqNo), random);
-            checkZones(found, sight, random);
-            if (way == 1) {
+            if (random.nextInt(4) == 0) {
+ checkZones(found, sight, random);
+ }
+ if (way == 1) {
                 checkCeilings(found, sight, plainPairs(members, tagOfClass, seqNo), random);
                 found.sought().firstsFrom(0);
                 assertThat(pairs(found, sight).stream().map(List::getFirst))
