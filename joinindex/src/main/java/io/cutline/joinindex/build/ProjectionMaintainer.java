@@ -468,7 +468,7 @@ final class ProjectionMaintainer {
         return projection()
                 .filter(kept -> kept.numbers().notFollowed(order.numberings()).size() > MOST_LAGGING_SHARDS
                         || kept.slabs().homes().lagsBy(order, MOST_LAGGING_CHANGES)
- || kept.slabs().isCostly()
+                        || kept.slabs().isCostly()
                         || (workshop.tick() >= layoutKeptUntilTick
                                 && kept.slabs().homes().isScatteredFor(order)))
                 .isPresent();

@@ -1,7 +1,7 @@
 package io.cutline.joinindex.scan;
 
-import io.cutline.joinindex.slab.SlabView;
 import io.cutline.joinindex.slab.MaskTest;
+import io.cutline.joinindex.slab.SlabView;
 import io.cutline.joinindex.slab.TagTable;
 import io.cutline.shard.scan.Scan;
 import java.util.ArrayList;
@@ -32,15 +32,15 @@ final class FurtherJoins {
     }
 
     /** Adds tests that clear some of a run's rows which would find no member. */
- void addPrefilters(SlabView slab, List<MaskTest> tests) {
- for (Stage stage : stages) {
- if (!stage.join.keepsUnmatched()) {
- stage.join.table().prefilter(slab).ifPresent(tests::add);
- }
- }
- }
+    void addPrefilters(SlabView slab, List<MaskTest> tests) {
+        for (Stage stage : stages) {
+            if (!stage.join.keepsUnmatched()) {
+                stage.join.table().prefilter(slab).ifPresent(tests::add);
+            }
+        }
+    }
 
- SlabScan.Matches into(SlabScan.Matches last) {
+    SlabScan.Matches into(SlabScan.Matches last) {
         return isEmpty()
                 ? last
                 : (source, rows, handles, count) -> {

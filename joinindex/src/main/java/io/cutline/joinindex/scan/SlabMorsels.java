@@ -1,6 +1,5 @@
 package io.cutline.joinindex.scan;
 
-import io.cutline.shard.scan.Ranking;
 import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
 import io.cutline.core.expr.SortKey;
@@ -13,6 +12,7 @@ import io.cutline.shard.Scanner;
 import io.cutline.shard.column.SharedField;
 import io.cutline.shard.join.Morsels;
 import io.cutline.shard.join.Totaller;
+import io.cutline.shard.scan.Ranking;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -44,7 +44,7 @@ final class SlabMorsels implements Morsels {
 
     private final List<SlabScan.Work> wholeSlabs = new ArrayList<>();
 
- private final AtomicBoolean askedForSums = new AtomicBoolean();
+    private final AtomicBoolean askedForSums = new AtomicBoolean();
 
     /** About how many rows its members have. */
     private long allRows;
@@ -61,7 +61,7 @@ final class SlabMorsels implements Morsels {
             takeHeaviest(all);
         }
         wholeSlabs.addAll(all);
- divide(all);
+        divide(all);
     }
 
     /** Keys are given so that the largest can be found. With those in a first morsel, their sums rule out most of the others. */
@@ -79,7 +79,7 @@ final class SlabMorsels implements Morsels {
         heaviest.removeIf(work -> work.wanted().isEmpty());
         if (!heaviest.isEmpty()) {
             morsels.add(heaviest);
- wholeSlabs.addAll(heaviest);
+            wholeSlabs.addAll(heaviest);
         }
     }
 
@@ -113,25 +113,27 @@ final class SlabMorsels implements Morsels {
     public long scan(int morsel, Optional<SortKey> first, Scanner.Rows sink) {
         Optional<SortKey> sort = first.filter(this::isRanked);
         if (sort.isPresent()) {
- return scanBest(morsel, sort.get(), sink);
- }
- SlabScan scan = scans.apply(sort, sink.memory());
- scan.run(morsels.get(morsel), sort, sink);
- return scan.visited();
- }
+            return scanBest(morsel, sort.get(), sink);
+        }
+        SlabScan scan = scans.apply(sort, sink.memory());
+        scan.run(morsels.get(morsel), sort, sink);
+        return scan.visited();
+    }
 
- /** The first morsel takes the tails of all. Their newest rows often give a bound that leaves the others nothing to do. */
- private long scanBest(int morsel, SortKey sort, Scanner.Rows sink) {
- Stored column = projected.columns().get(query.fields().apply(sort.column()));
- long lowest = Ranking.of(sort).ofBound(sink.bound());
- List<SlabScan.Work> runs = morsels.get(morsel).stream().filter(work -> Ranking.of(sort).ofColumn(work.slab().runRows().codes(column)) >= lowest).toList();
- if (morsel > 0 && runs.isEmpty()) {
- return 0;
- }
- SlabScan scan = scans.apply(Optional.of(sort), sink.memory());
- scan.best(morsel == 0 ? wholeSlabs : List.of(), runs, sort, sink);
- return scan.visited();
- }
+    /** The first morsel takes the tails of all. Their newest rows often give a bound that leaves the others nothing to do. */
+    private long scanBest(int morsel, SortKey sort, Scanner.Rows sink) {
+        Stored column = projected.columns().get(query.fields().apply(sort.column()));
+        long lowest = Ranking.of(sort).ofBound(sink.bound());
+        List<SlabScan.Work> runs = morsels.get(morsel).stream()
+                .filter(work -> Ranking.of(sort).ofColumn(work.slab().runRows().codes(column)) >= lowest)
+                .toList();
+        if (morsel > 0 && runs.isEmpty()) {
+            return 0;
+        }
+        SlabScan scan = scans.apply(Optional.of(sort), sink.memory());
+        scan.best(morsel == 0 ? wholeSlabs : List.of(), runs, sort, sink);
+        return scan.visited();
+    }
 
     @Override
     public Optional<Totaller> totaller(Totaller.Request request, MemoryAccount memory) {

@@ -93,7 +93,7 @@ final class SlabScan {
     /** Says whether the sink wants more. */
     boolean run(List<Work> work, Optional<SortKey> sort, Scanner.Rows sink) {
         if (sort.isEmpty() || query.oneRowEach()) {
- SlabOutput output = new SlabOutput(query, projected.ids(), further, sink);
+            SlabOutput output = new SlabOutput(query, projected.ids(), further, sink);
             return work.stream().allMatch(each -> give(each, output)) && output.flush();
         }
         return best(work, work, sort.get(), sink);
@@ -243,9 +243,9 @@ final class SlabScan {
             }
         }
         if (isRun && residue == null) {
- further.addPrefilters(source.slab, maskTests);
- }
- if (passingNames != null) {
+            further.addPrefilters(source.slab, maskTests);
+        }
+        if (passingNames != null) {
             rowTests.add((rows, count) -> keepNamed(source.rows, rows, count));
         }
         if (residue != null) {

@@ -7,7 +7,6 @@ import org.apache.lucene.util.ArrayUtil;
 
 /** The classes of one slab's slots. A <i>cell</i> is a stretch of slots of one class. Its {@link Listing} says who may change it. */
 final class Cells {
-    
 
     /** Fewer rows are as soon read. */
     private static final Knob LEAST_ROWS_OF_SECTION = new Knob("cells.least_rows_of_section", 96, 1);
@@ -25,16 +24,17 @@ final class Cells {
     private int count;
 
     /** The classes that have a cell. */
- private final GrowingBits present = new GrowingBits();
+    private final GrowingBits present = new GrowingBits();
 
- /** Those that have got one since it was sealed. */
- private GrowingBits later = new GrowingBits();
+    /** Those that have got one since it was sealed. */
+    private GrowingBits later = new GrowingBits();
 
- /** The cells that it had then, each below its class. Sorted. */
- private long[] byClass = {};
+    /** The cells that it had then, each below its class. Sorted. */
+    private long[] byClass = {};
 
- /** For each 64 classes, where theirs begin there, and then where the last end. */
- private int[] firstOfWord = {0};
+    /** For each 64 classes, where theirs begin there, and then where the last end. */
+    private int[] firstOfWord = {0};
+
     private int distinctClasses;
 
     Partners partners = Partners.NONE;
@@ -170,13 +170,17 @@ final class Cells {
         for (int cell = byClass.length; cell < end; cell++) {
             int word = ofCell[cell] >>> 6;
             chosen[found] = cell;
-            found += (int) (passing[Math.min(word, passing.length - 1)] >>> ofCell[cell]) & (word - passing.length) >>> 31;
+            found += (int) (passing[Math.min(word, passing.length - 1)] >>> ofCell[cell])
+                    & (word - passing.length) >>> 31;
         }
         into.elementsCount = found;
     }
 
     long bytes() {
-        return 4L * (starts.length + classes.length + firstOfWord.length) + 8L * byClass.length + later.bytes() + partners.bytes()
+        return 4L * (starts.length + classes.length + firstOfWord.length)
+                + 8L * byClass.length
+                + later.bytes()
+                + partners.bytes()
                 + listed.bytes()
                 + pointers.bytes()
                 + present.bytes();

@@ -9,14 +9,15 @@ final class ClassFinder {
     private final ClassChoice.Resolved members;
     private final long[] passing;
     private final int[] passingWords;
- private final int[] excepted;
+    private final int[] excepted;
     private final boolean together;
     private final Sought into;
     private int nextExcepted;
 
- /** How far it is among the slab's {@link Partners}. */
- private int partner;
- private final IntArrayList chosenCells = new IntArrayList();
+    /** How far it is among the slab's {@link Partners}. */
+    private int partner;
+
+    private final IntArrayList chosenCells = new IntArrayList();
 
     /** The slab's, each as its first slot, the one after its last, and its tag. */
     private final IntArrayList stretches = new IntArrayList();
@@ -36,17 +37,19 @@ final class ClassFinder {
         this.together = together;
         this.into = into;
         passing = members.passing().toLongArray();
- passingWords = IntStream.range(0, passing.length).filter(word -> passing[word] != 0).toArray();
+        passingWords = IntStream.range(0, passing.length)
+                .filter(word -> passing[word] != 0)
+                .toArray();
     }
 
     /** Takes the slabs in rising order. */
     void find(int slab, Cells cells) {
         chosenCells.clear();
- cells.choose(passing, passingWords, chosenCells);
- if (chosenCells.isEmpty()) {
- return;
- }
- listStretches(cells);
+        cells.choose(passing, passingWords, chosenCells);
+        if (chosenCells.isEmpty()) {
+            return;
+        }
+        listStretches(cells);
         int[] all = stretches.buffer;
         int entries = 0;
         for (int i = 0; i < stretches.size(); i += 3) {
@@ -54,7 +57,7 @@ final class ClassFinder {
         }
         Wanted wanted = into.reserve(slab, entries);
         int firstDetour = ids.size();
- partner = 0;
+        partner = 0;
         for (int i = 0; i < stretches.size(); i += 3) {
             add(slab, cells, all[i], all[i + 1], all[i + 2], wanted);
         }
@@ -66,24 +69,24 @@ final class ClassFinder {
     }
 
     /** Neighbouring cells with one tag are one. */
- private void listStretches(Cells cells) {
- stretches.clear();
- for (int i = 0; i < chosenCells.size(); i++) {
- int cell = chosenCells.get(i);
- int tag = members.tagOfClass().applyAsInt(cells.classOfCell(cell));
- if (i > 0 && chosenCells.get(i - 1) == cell - 1 && stretches.get(stretches.size() - 1) == tag) {
- stretches.set(stretches.size() - 2, cells.start(cell + 1));
- } else {
- stretches.add(cells.start(cell), cells.start(cell + 1));
- stretches.add(tag);
- }
- }
- }
+    private void listStretches(Cells cells) {
+        stretches.clear();
+        for (int i = 0; i < chosenCells.size(); i++) {
+            int cell = chosenCells.get(i);
+            int tag = members.tagOfClass().applyAsInt(cells.classOfCell(cell));
+            if (i > 0 && chosenCells.get(i - 1) == cell - 1 && stretches.get(stretches.size() - 1) == tag) {
+                stretches.set(stretches.size() - 2, cells.start(cell + 1));
+            } else {
+                stretches.add(cells.start(cell), cells.start(cell + 1));
+                stretches.add(tag);
+            }
+        }
+    }
 
- private void add(int slab, Cells cells, int from, int to, int tag, Wanted wanted) {
+    private void add(int slab, Cells cells, int from, int to, int tag, Wanted wanted) {
         GrowingBits copies = homes.slots(slab).copies;
         int zero = homes.address(slab, 0);
-        
+
         for (int start = from, end; start < to; start = end) {
             int block = start >>> 6;
             end = Math.min(to, (block + 1) << 6);
@@ -93,8 +96,8 @@ final class ClassFinder {
             }
             long elsewhere = chosen & cells.pointers.word(block);
             long accompanied = together ? chosen & copies.word(block) : 0;
- if (accompanied != 0) {
- partner = cells.partners.firstFrom(start, partner);
+            if (accompanied != 0) {
+                partner = cells.partners.firstFrom(start, partner);
                 for (int slot; (slot = cells.partners.slot(partner)) < end; partner++) {
                     accompanied &= cells.partners.mayPass(partner, passing) ? -1 : ~(1L << slot);
                 }

@@ -1,8 +1,8 @@
 package io.cutline.joinindex.slab;
 
-import java.util.OptionalLong;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
+import java.util.OptionalLong;
 
 /**
  * Divides the homes that a {@link Link} began with into <i>zones</i> of equal size. A run keeps each row's zone in bit planes, so a further
@@ -58,7 +58,8 @@ final class HomeZones {
                     bits[plane] |= (zone >>> plane & 1) << i;
                 }
             }
-            MemorySegment.copy(bits, 0, planes, Layouts.LONG, (long) Long.BYTES * PLANES * ((firstRow + first) >>> 6), PLANES);
+            MemorySegment.copy(
+                    bits, 0, planes, Layouts.LONG, (long) Long.BYTES * PLANES * ((firstRow + first) >>> 6), PLANES);
         }
     }
 
@@ -71,7 +72,9 @@ final class HomeZones {
                 int zero = wanted.blocks[entry] << 6;
                 int low = zero + Long.numberOfTrailingZeros(wanted.slots[entry]);
                 int high = Math.min(zero + 63 - Long.numberOfLeadingZeros(wanted.slots[entry]), size(slab) - 1);
-                zones |= low > high ? 0 : (2L << ((firsts[slab] + high) >>> shift)) - (1L << ((firsts[slab] + low) >>> shift));
+                zones |= low > high
+                        ? 0
+                        : (2L << ((firsts[slab] + high) >>> shift)) - (1L << ((firsts[slab] + low) >>> shift));
             }
         }
         int all = (firsts[firsts.length - 1] >>> shift) + 1;

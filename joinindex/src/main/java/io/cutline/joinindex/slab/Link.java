@@ -9,7 +9,7 @@ public final class Link {
     private final Stored column;
     private final KeyIds ids;
     private final Homes homes;
- final HomeZones zones;
+    final HomeZones zones;
 
     /** Stands for it, without holding it. */
     private final Object identity = new Object();
@@ -27,7 +27,7 @@ public final class Link {
         this.column = column;
         this.ids = ids;
         this.homes = homes;
- zones = new HomeZones(homes);
+        zones = new HomeZones(homes);
         predecessor = earlier == null ? null : earlier.identity;
         moves = new int[earlier == null ? 0 : earlier.homes.slabs()][];
         earlierAddresses = new AddressTable(Math.max(1, moves.length));

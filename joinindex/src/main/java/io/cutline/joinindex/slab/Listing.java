@@ -70,7 +70,7 @@ final class Listing {
         for (int slab = 0; slab < homes.orderedSlabs(); slab++) {
             checkpoint.run();
             listing.cells[slab].seal();
- listing.cells[slab].partners = listing.partnersOf(slab, slot -> slot);
+            listing.cells[slab].partners = listing.partnersOf(slab, slot -> slot);
         }
         return Optional.of(listing);
     }

@@ -42,8 +42,8 @@ public final class MemberHomes {
     private int[] positions = new int[ids.length];
     private int pending;
 
- /** The later ones have their numbers in place of their ids. */
- private int withIds;
+    /** The later ones have their numbers in place of their ids. */
+    private int withIds;
 
     private final NumberDirectory directory;
     private final long[] hasAndMay = new long[2];
@@ -94,11 +94,11 @@ public final class MemberHomes {
             lookUp();
         }
         if (!numbers.equals(current)) {
- findIds();
- current = numbers;
- grades = verdicts == null ? null : verdicts.byNumber().of(numbers, directory);
- }
- for (long left = undecidedAmong(block, keys); left != 0; left &= left - 1) {
+            findIds();
+            current = numbers;
+            grades = verdicts == null ? null : verdicts.byNumber().of(numbers, directory);
+        }
+        for (long left = undecidedAmong(block, keys); left != 0; left &= left - 1) {
             int bit = Long.numberOfTrailingZeros(left);
             ids[pending] = block << 6 | bit;
             positions[pending++] = count + Long.bitCount(keys & ~(-1L << bit));
@@ -107,15 +107,15 @@ public final class MemberHomes {
     }
 
     /** In a loop of its own, where the cache misses overlap. */
- private void findIds() {
- int[] idOfNumber = withIds < pending ? current.ids() : null;
- for (; withIds < pending; withIds++) {
- ids[withIds] = idOfNumber[ids[withIds]];
- }
- }
+    private void findIds() {
+        int[] idOfNumber = withIds < pending ? current.ids() : null;
+        for (; withIds < pending; withIds++) {
+            ids[withIds] = idOfNumber[ids[withIds]];
+        }
+    }
 
- /** It notes those of the others that have rows. */
- private long undecidedAmong(int block, long keys) {
+    /** It notes those of the others that have rows. */
+    private long undecidedAmong(int block, long keys) {
         // To fill a word's grades would cost a lone member more than they could save it.
         if (grades == null || Long.bitCount(keys) < LEAST_GRADED.value()) {
             return keys;
@@ -145,7 +145,7 @@ public final class MemberHomes {
     }
 
     private void lookUp() {
- findIds();
+        findIds();
         if (verdicts != null) {
             decideByIds();
         }
@@ -174,8 +174,8 @@ public final class MemberHomes {
         Effort.spend(count + (long) Integer.BYTES * pending);
         count = 0;
         pending = 0;
- withIds = 0;
- }
+        withIds = 0;
+    }
 
     private int newPage(int page) {
         if (usedWords == words.length) {

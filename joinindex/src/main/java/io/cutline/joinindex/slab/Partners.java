@@ -22,13 +22,13 @@ final class Partners {
     }
 
     /** The position of the first from this slot on, which is not before another. */
- int firstFrom(int slot, int from) {
- int low = from;
- int step = 1;
- for (; slot(low + step - 1) < slot; step *= 2) {
- low += step;
- }
- int found = Arrays.binarySearch(slots, low, Math.min(slots.length, low + step - 1), slot);
+    int firstFrom(int slot, int from) {
+        int low = from;
+        int step = 1;
+        for (; slot(low + step - 1) < slot; step *= 2) {
+            low += step;
+        }
+        int found = Arrays.binarySearch(slots, low, Math.min(slots.length, low + step - 1), slot);
         return found >= 0 ? found : ~found;
     }
 

@@ -105,11 +105,11 @@ final class Planes {
     }
 
     /** Which rows are at least some number by the bits up to a plane, given which are by those below. Its own bit is all ones or 0. */
- static long overrule(long reaching, long plane, long bit) {
- return reaching ^ ((reaching ^ plane) & (plane ^ bit));
- }
+    static long overrule(long reaching, long plane, long bit) {
+        return reaching ^ ((reaching ^ plane) & (plane ^ bit));
+    }
 
- /** For one thread. */
+    /** For one thread. */
     private final class Between implements MaskTest {
         private final long low;
         private final long high;
@@ -236,8 +236,6 @@ final class Planes {
                 tied[i] |= ~differing & mayTie;
             }
         }
-
-        
 
         /** For at most 64 masks. Those that have any are found first, which spares each a branch. */
         private void listTied(int from, int to, int[] words) {

@@ -58,7 +58,7 @@ record Relayout(Slots slots, Cells cells, int[] moves) {
             cells.list(slot, classes[oldSlots[slot]], before.pointers.has(oldSlots[slot]));
         }
         cells.seal();
- cells.partners = listing.partnersOf(slab, slot -> moves[slot]);
+        cells.partners = listing.partnersOf(slab, slot -> moves[slot]);
         return new Relayout(new Slots(Arrays.stream(oldSlots).map(old::id).toArray()), cells, moves);
     }
 

@@ -249,7 +249,7 @@ final class Run {
         try (NativeMemory _ = earlier == null ? null : earlier.memory()) {
             var writer = new BitFields.Writer(table.size(), Integer.SIZE, own);
             MemorySegment zones = own.allocate(HomeZones.bytesFor(table.size()));
- int[] rows = new int[ROWS_AT_ONCE];
+            int[] rows = new int[ROWS_AT_ONCE];
             long[] homes = new long[ROWS_AT_ONCE];
             for (int from = 0; from < table.size(); from += ROWS_AT_ONCE) {
                 checkpoint.run();
@@ -265,8 +265,8 @@ final class Run {
                 }
                 for (int i = 0; i < count; i++) {
                     writer.add(homes[i] + 1);
- }
- link.zones.write(homes, count, from, zones);
+                }
+                link.zones.write(homes, count, from, zones);
             }
             return new LinkedHomes(writer.finish(), zones, own);
         } catch (RuntimeException | Error e) {

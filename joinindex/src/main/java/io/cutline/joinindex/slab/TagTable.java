@@ -1,12 +1,12 @@
 package io.cutline.joinindex.slab;
 
-import java.util.OptionalLong;
-import java.util.Optional;
 import io.cutline.core.cpu.Effort;
 import io.cutline.core.memory.MemoryAccount;
 import io.cutline.shard.column.Codes;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.IntPredicate;
 import java.util.stream.LongStream;
 
@@ -24,7 +24,7 @@ public final class TagTable {
 
     private final Link link;
     private final Homes homes;
- private final OptionalLong zones;
+    private final OptionalLong zones;
 
     /** By slab, its first block in the low half, and in the high its last, which is empty. {@link Homes#NONE} has one too. */
     private final long[] ranges;
@@ -48,7 +48,7 @@ public final class TagTable {
     public TagTable(Link link, Sought sought, boolean places, MemoryAccount memory) {
         this.link = link;
         homes = sought.homes();
- zones = link.zones.having(sought);
+        zones = link.zones.having(sought);
         int[] firstBlocks = new int[homes.slabs() + 1];
         for (int slab = 0; slab < homes.slabs(); slab++) {
             Wanted wanted = sought.of(slab);
@@ -95,18 +95,20 @@ public final class TagTable {
     }
 
     /** Clears some of a run's rows that have no member. Empty if it could clear too few. */
- public Optional<MaskTest> prefilter(SlabView view) {
- return zones.isEmpty() ? Optional.empty() : Optional.of((words, masks, count) -> {
- Run.LinkedHomes linked = view.run.retain(link);
- if (linked != null) {
- try (NativeMemory _ = linked.memory()) {
- HomeZones.keep(zones.getAsLong(), linked.zones(), words, masks, count);
- }
- }
- });
- }
+    public Optional<MaskTest> prefilter(SlabView view) {
+        return zones.isEmpty()
+                ? Optional.empty()
+                : Optional.of((words, masks, count) -> {
+                    Run.LinkedHomes linked = view.run.retain(link);
+                    if (linked != null) {
+                        try (NativeMemory _ = linked.memory()) {
+                            HomeZones.keep(zones.getAsLong(), linked.zones(), words, masks, count);
+                        }
+                    }
+                });
+    }
 
- private static int tagOf(Wanted wanted, int entry, int bit, boolean places) {
+    private static int tagOf(Wanted wanted, int entry, int bit, boolean places) {
         return places ? wanted.place(entry << 6 | bit) : wanted.codes[entry];
     }
 

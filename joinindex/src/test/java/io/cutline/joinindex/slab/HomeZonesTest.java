@@ -24,8 +24,12 @@ class HomeZonesTest {
         for (int round = 0; round < 300; round++) {
             int keys = 1 << random.nextInt(13) | random.nextInt(64);
             var origin = new PlainClasses(
-                    IntStream.range(0, keys).mapToObj(_ -> new int[] {random.nextInt(CLASSES)}).toArray(int[][]::new), CLASSES);
-            Homes homes = Homes.inOrder(new KeyOrder(List.of(), Optional.of(origin)), random.nextInt(1, 5), 1, false, () -> {});
+                    IntStream.range(0, keys)
+                            .mapToObj(_ -> new int[] {random.nextInt(CLASSES)})
+                            .toArray(int[][]::new),
+                    CLASSES);
+            Homes homes = Homes.inOrder(
+                    new KeyOrder(List.of(), Optional.of(origin)), random.nextInt(1, 5), 1, false, () -> {});
             HomeZones zones = new HomeZones(homes);
 
             // The last ids are of keys that come later, some of them after their rows.
@@ -49,7 +53,8 @@ class HomeZonesTest {
             Arrays.fill(masks, -1);
             having.ifPresent(some -> HomeZones.keep(some, planes, words, masks, words.length));
             BitSet kept = BitSet.valueOf(masks);
-            assertThat(IntStream.range(0, ROWS).filter(row -> members.get(ids[row]) && !kept.get(row))).isEmpty();
+            assertThat(IntStream.range(0, ROWS).filter(row -> members.get(ids[row]) && !kept.get(row)))
+                    .isEmpty();
             others += Arrays.stream(ids).filter(id -> !members.get(id)).count();
             cleared += ROWS - kept.get(0, ROWS).cardinality();
         }

@@ -277,9 +277,9 @@ final class ModelledSlabs implements AutoCloseable {
         int[][] members = classes.asOf(cut);
         checkVerdicts(sight, seqNo, random);
         if (random.nextInt(4) == 0) {
- checkMembers(sight, seqNo, random);
- }
- int way = random.nextInt(4);
+            checkMembers(sight, seqNo, random);
+        }
+        int way = random.nextInt(4);
         Optional<Slabs.Held> held = slabs.hold(homes -> way == 0
                 ? Optional.of(byKeys(homes, members, tagOfClass))
                 : Optional.of(new Sought(homes, way == 1 ? Sought.Care.KEYS : Sought.Care.NONE, false, _ -> {}))
@@ -292,9 +292,9 @@ final class ModelledSlabs implements AutoCloseable {
             assertThat(pairs(found, sight)).isEqualTo(plainPairs(members, tagOfClass, seqNo));
             checkTotals(found, sight, plainPairs(members, tagOfClass, seqNo), random);
             if (random.nextInt(4) == 0) {
- checkZones(found, sight, random);
- }
- if (way == 1) {
+                checkZones(found, sight, random);
+            }
+            if (way == 1) {
                 checkCeilings(found, sight, plainPairs(members, tagOfClass, seqNo), random);
                 found.sought().firstsFrom(0);
                 assertThat(pairs(found, sight).stream().map(List::getFirst))

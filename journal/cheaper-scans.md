@@ -1,0 +1,47 @@
+# Cheaper scans of a join index
+
+**The problem.** With [the layout by classes](layout-by-classes.md), one node's share of the real size took 12 to 20 CPU-ms a join beside writes, where the aim is 8. The guess was that rewrites starve under load, and that probes of the tail were the rest.
+
+**How it was measured.** The profile `half` is new: shards of the real size, and half as many. `PROFILE=half CHANGES=1800000 one-share.sh DIR 5 1 11g` is 42 million orders, 30 million suppliers and 10 million buyers.
+It ran on five cores of a machine at a load of 80 to 200, with the generator on the same cores, and async-profiler attached. The writes were still 20,000 a second, so twice as many for each row as on the whole proxy.
+Trust shares of one profile, and no difference between runs under a third.
+
+## Where the time went
+
+CPU-ms a query at e3577a30, each kind alone just after a minute of writes. They are shares of a profile times its samples a query, so they leave out the collector, the compiler and upkeep.
+
+| | selective side | opening the set | scan of runs | tails | later rounds, sort and merge | planning |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| `latest` | 0.4 | 2.0 | 0.4 | 1.2 | 3.3 | 0.4 |
+| `spend` | 0.4 | 1.5 | 3.1 | 1.4 | | 0.5 |
+| `top` | | 3.6 | 4.7 | 1.7 | 2.5 | 0.6 |
+| `search` | 5.1 | 2.6 | 2.3 | 0.5 | | |
+| `threeway` | | 4.7 | 6.7 | 2.1 | | |
+| `idle` | 3.4 | 18 | 2.8 | | 5.7 | |
+
+**The profile is flat.** No one function had over 5% of any kind but `idle`. Opening a set cost as much as the tails, which we had not guessed.
+
+## What was built
+
+| change | why | what it gains by itself |
+| --- | --- | --- |
+| A tail is swept when a scan wants one key in 48 of its rows or more (`TailSweep`) | A busy key's chain is thousands of misses, each waiting for the last | tails of `spend` from 1.4 to 0.2, though the second profile had shorter tails |
+| Tails have zones, and a sort reads every tail before any run (`TailZones`) | The newest rows are in the last zones. A morsel with a short tail used to read its run for want of a bound | not separated from the next line but one |
+| `Ceilings` rise with the tail | Every key with a row in the tail had no bound, and was read whole | tails of `top` from 1.7 to under 0.3, with the sweep |
+| Cells are found by words of classes, entries are appended in order, and pointers merged in (`ClassFinder`) | A hash, a chain and a sort for each class; arrays that doubled, and were then sorted into new ones | see below |
+| A copy knows the class of its key's other member (`Partners`) | To have a key's members together, every copy was sought at its home: 2% of all members, and most of the strays of `latest` and `top` | not separated |
+| A byte for each number, compared eight at a time (`NumberedGrades`) | `idle` looked up each member's bounds by its id, at 8 ns | `idle` from 68 to 30 CPU-ms, everything included. It takes 1 byte of heap a key |
+| Rows of a tail keep their homes in a further join (`TailHomes`) | Each was a search of the buyers' dictionary | 1.6 of `threeway` |
+| Six bit planes of the zone of that home (`HomeZones`), and loops that do not wait on their own stores | Two rows in three were listed and looked up only to be dropped | `threeway` on a worker from 25 to 19, in runs where the other kinds got 8% slower. It takes 0.75 bytes a row |
+| A few numbers are encoded without a bitmap | Each shard's set of three numbers cleared 100 kB | 1.0 of `top`, and 0.15 each of `latest` and `buyer` |
+| A slab is rewritten once its disorder has cost scans as much as that will, and then without waiting for idle cores | The shares were fixed, whether a slab was read a hundred times a second or never | not measured by itself |
+| Names are laid out by number after a 32nd of them has been read, and not an eighth | A stored name costs 13 µs | 1.3 of `latest`, four times as soon |
+
+`HomeZones` is the study's "code in each row", without its classes. A zone is only a range of homes, and the test only spares rows, so nothing in it can be stale. A member that has left its class makes its old zone worth reading.
+So an origin that changes evenly gains nothing until its link is renewed, and then pays nothing either.
+
+## What failed
+
+- **Reading every cell's class in turn** was meant to replace the hash, and cost as much: 0.5 to 0.9 CPU-ms for any set. We had expected a country to lie in a few slabs. But after a restart the keys that have changed are listed where they lie, so every slab has a few of every country.
+  Only the cells that came since a slab was sorted are read in turn now.
+- **A bound that the morsels of a sort share.** The fragment shares one already.
