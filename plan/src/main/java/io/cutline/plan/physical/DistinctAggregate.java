@@ -136,8 +136,10 @@ final class DistinctAggregate {
     private List<Step> byStretches(int argument, List<AggregateCall> calls) {
         List<Expr> columns =
                 new ArrayList<>(Step.Project.identity(whole.types()).columns());
-        Type type = whole.types().get(argument);
-        columns.add(Exprs.call(Op.BIT_AND, type, columns.get(argument), new Expr.Literal(type, -1L << Character.SIZE)));
+        // The start of a negative smallint's stretch is no smallint.
+        Expr value = columns.get(argument);
+        Expr wide = value.type() == Type.BIGINT ? value : Exprs.call(Op.CAST, Type.BIGINT, value);
+        columns.add(Exprs.call(Op.BIT_AND, Type.BIGINT, wide, new Expr.Literal(Type.BIGINT, -1L << Character.SIZE)));
         List<Integer> groupBy = Lists.concat(whole.groupBy(), List.of(columns.size() - 1));
         return List.of(
                 new Step.Project(columns),
