@@ -173,14 +173,14 @@ public final class ClusterNode implements AutoCloseable {
                 secondClock);
         knownIndices = new KnownIndices(catalog, scheduler);
         metadata.askThrough(catalog);
-        NameInheritance.start(transport, scheduler, catalog);
+        NameInheritance.start(catalog.toVoters(), scheduler, catalog);
         logins = new Logins(
                 detours.withoutPings(),
                 scheduler,
                 catalog,
                 version -> catalog.spreadToWriters(version, Optional.empty(), config.writeLease()));
         Transport toLeaders = raft.withMailboxes(detours, detours::isOutOfReach);
-        LedgerChecks ledgerChecks = new LedgerChecks(detours.withoutPings(), catalog, catalog::leader);
+        LedgerChecks ledgerChecks = new LedgerChecks(catalog.toVoters(), catalog, catalog::leader);
         data = own(new DataService(
                 toLeaders,
                 catalog,
@@ -263,7 +263,7 @@ public final class ClusterNode implements AutoCloseable {
         transport.countCallsIn(meters);
         MemoryMeters.register(memory, meters);
         discovery.recall(stored.onDisk());
-        catalog.reckonWith(discovery::unlisted);
+        catalog.reckonWith(discovery::unlisted, discovery::guides);
         discovery.start(catalog::leader);
         catalog.start(replicaManager::hasClosed, replicaManager::isAdmitted, health::watch);
     }
@@ -293,6 +293,14 @@ public final class ClusterNode implements AutoCloseable {
     /** Completes when the node is in the metadata. Until then the catalog may be empty. */
     public CompletableFuture<Void> joined() {
         return catalog.joined().copy();
+    }
+
+    /** Whether a node that is starting may put a question to every seed. Small seeds could not bear that from each of a crowd. */
+    public boolean mayAskSeeds(Duration patience) {
+        return discovery
+                .mayAskSeeds()
+                .completeOnTimeout(false, patience.toMillis(), TimeUnit.MILLISECONDS)
+                .join();
     }
 
     /** Whether it has joined, and has heard from the metadata's leader in the last few seconds. */

@@ -18,8 +18,15 @@ public record NodeTraits(
     /** A node of no particular size that plays every role. */
     public static final NodeTraits DEFAULT = new NodeTraits(4, true, true);
 
+    private static final int FEW_CORES = 2;
+
     public NodeTraits(int cores, boolean holdsData, boolean coordinates) {
         this(cores, holdsData, coordinates, 0);
+    }
+
+    /** Whether calls take a noticeable share of it. See {@link Timings}. */
+    public boolean isSmall() {
+        return cores <= FEW_CORES;
     }
 
     public boolean canRun(long groups) {

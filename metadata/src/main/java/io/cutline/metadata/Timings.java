@@ -19,7 +19,6 @@ public enum Timings {
     /** More small nodes than this keep the metadata's leader busy, and would swamp its voters if they all called at once. */
     public static final int CROWD = 100;
 
-    private static final int FEW_CORES = 2;
     private static final Knob LEAST_GRACE_MILLIS = new Knob("gates.least_grace_millis", 10, 1);
 
     /** Three quarters of the least are more than the longest least grace. */
@@ -28,7 +27,7 @@ public enum Timings {
     public static Timings of(ClusterState state) {
         int small = 0;
         for (NodeInfo node : state.nodes().values()) {
-            if (node.traits().cores() <= FEW_CORES && ++small > FEW_NODES) {
+            if (node.traits().isSmall() && ++small > FEW_NODES) {
                 return SMALL_NODES;
             }
         }

@@ -47,6 +47,11 @@ public final class SimCore {
         spentNanos += took;
     }
 
+    /** When it will have paid for what it has done so far, in true time. */
+    public long freeAtNanos() {
+        return simulation.nowNanos() + owedNanos();
+    }
+
     private long owedNanos() {
         return Math.max(0, freeAtNanos - simulation.nowNanos());
     }

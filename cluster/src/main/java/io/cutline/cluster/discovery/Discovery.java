@@ -9,6 +9,7 @@ import io.cutline.core.rpc.ThreadScheduler;
 import io.cutline.metadata.ClusterState;
 import io.cutline.metadata.GroupInfo;
 import io.cutline.metadata.NodeInfo;
+import io.cutline.metadata.Timings;
 import io.cutline.net.transport.AddressedTransport;
 import io.cutline.net.transport.NettyTransport;
 import java.io.IOException;
@@ -55,7 +56,10 @@ public final class Discovery implements AutoCloseable {
     private final AddressBook addressBook;
     private final RecentGreetings greetings = new RecentGreetings();
     private final Newcomers newcomers = new Newcomers();
+    private final Guides guides = new Guides();
     private final GreetingTurns turns;
+    private final Scout scout;
+    private final CompletableFuture<Boolean> mayAskSeeds = new CompletableFuture<>();
     private final LevelFloor levelFloor;
     private final UUID process = UUID.randomUUID();
     private final Scheduler thread;
@@ -73,6 +77,7 @@ public final class Discovery implements AutoCloseable {
     private volatile Supplier<Optional<String>> leader = Optional::empty;
     private volatile ClusterState lastState = ClusterState.EMPTY;
     private volatile int unlisted;
+    private int roundsAsLeader;
     private boolean metItsCluster;
     private volatile Optional<String> firstSeed = Optional.empty();
     /** Whether this node, at its next start, will have a seed other than itself. */
@@ -110,12 +115,13 @@ public final class Discovery implements AutoCloseable {
         addressBook = new AddressBook(transport);
         roster = folder.readRoster();
         turns = new GreetingTurns(self.name(), roster.isEmpty());
+        scout = new Scout(self.name(), seeds);
         greeter = new Greeter(transport, thread, seeds, this::hello, this::patience);
         complainAtNanos = startNanos + (roster.isEmpty() ? FIRST_COMPLAINT_IF_EMPTY : COMPLAIN_EVERY).toNanos();
         roster.ifPresent(this::join);
         transport.serve(Greeter.GREET, (_, caller) -> {
             // Read first, so that no roster which is adopted meanwhile gets past the check.
-            Hello own = hello();
+            Hello own = hello(guidesFor(caller));
             if (caller.roster().isEmpty() && mustStayAlone()) {
                 throw ErrorCode.BAD_REQUEST.error(
                         "node ",
@@ -156,6 +162,9 @@ public final class Discovery implements AutoCloseable {
     /** {@code leader} gives the metadata's leader, while this node is in touch with it. */
     public void start(Supplier<Optional<String>> leader) {
         this.leader = leader;
+        if (!mayScout()) {
+            mayAskSeeds.complete(true);
+        }
         thread.execute(this::tick);
     }
 
@@ -171,14 +180,71 @@ public final class Discovery implements AutoCloseable {
     private CompletableFuture<Void> greetIfDue() {
         boolean following =
                 leader.get().filter(node -> !node.equals(self.name())).isPresent();
-        boolean isItsTurn = turns.next(following, lastState) || isNeeded();
+        turns.noteGuided(!guides().isEmpty());
+        boolean isItsTurn = turns.next(following, lastState) || (isNeeded() && !mayRest());
         if (refused.isDone() || !isItsTurn) {
             return CompletableFuture.completedFuture(null);
         }
         if (following) {
             return conclude(new DiscoveryRound(hello(), List.of(), takeCallers()), lastState.version() > 0);
         }
-        return mayBeOneOfMany() ? greetOne() : greetRound();
+        if (mayBeOneOfMany()) {
+            return greetOne();
+        }
+        return mayScout() ? scout() : greetRound();
+    }
+
+    private boolean mayScout() {
+        boolean mayBeASeed = seeds.contains(self.transport()) || newcomers.count(thread.nanoTime()) > 0;
+        return self.traits().isSmall() && !isNeeded() && !mayBeASeed && turns.mayScout(lastState);
+    }
+
+    private CompletableFuture<Void> scout() {
+        String seed = scout.nextSeed();
+        long sentNanos = thread.nanoTime();
+        return greeter.greet(List.of(seed), Scout.PATIENCE).thenCompose(answers -> {
+            Optional<Hello> answer = answers.get(seed);
+            answer.ifPresent(heard -> turns.hearOneOf(scout.seedCount(), heard));
+            boolean silent = noteSilence(answers.values(), sentNanos);
+            boolean isOneOfMany = turns.unlisted(lastState) > GreetingTurns.FEW;
+            mayAskSeeds.complete(!silent && !isOneOfMany);
+            return silent || (isOneOfMany && answer.filter(heard -> scout.mayGoBy(heard, roster)).isPresent())
+                    ? takeTheWordOf(answer)
+                    : greetRound();
+        });
+    }
+
+    /** Whether this node may put further questions to every seed as it starts. It completes within moments, unless a seed is silent. */
+    public CompletableFuture<Boolean> mayAskSeeds() {
+        return mayAskSeeds.copy();
+    }
+
+    /** One that is silent, or has no leader yet, leaves this node to wait for its next turn. */
+    private CompletableFuture<Void> takeTheWordOf(Optional<Hello> seed) {
+        if (seed.filter(Hello::led).isEmpty()) {
+            complainOfWaiting();
+            return CompletableFuture.completedFuture(null);
+        }
+        return actOn(new DiscoveryRound(hello(), List.of(seed, Optional.empty()), takeCallers()));
+    }
+
+    /** The nodes through which a seed has said that this one can call the metadata's voters. */
+    public List<String> guides() {
+        return List.copyOf(guides.own(thread.nanoTime()).keySet());
+    }
+
+    private Map<String, String> guidesFor(Hello caller) {
+        long nowNanos = thread.nanoTime();
+        return leader.get().isEmpty() || caller.led()
+                ? Map.of()
+                : guides.offerTo(caller, lastState, newcomers.count(nowNanos), nowNanos);
+    }
+
+    private void takeGuidesOf(Hello peer) {
+        if (lastState.version() == 0 && self.traits().isSmall() && !peer.guides().isEmpty()) {
+            peer.guides().forEach(transport::learnIfUnknown);
+            guides.take(peer.guides(), thread.nanoTime());
+        }
     }
 
     /**
@@ -214,13 +280,23 @@ public final class Discovery implements AutoCloseable {
         return votes() || requestsToFound.get() > 0;
     }
 
+    /** The leader of a crowd greets the seeds about once a second. That is less than a sole voter listens for. */
+    private boolean mayRest() {
+        return leader.get().isPresent()
+                && lastState.nodes().size() > Timings.CROWD
+                && ++roundsAsLeader % GreetingTurns.MAX_STRIDE != 0;
+    }
+
     private Duration patience() {
         return isNeeded() ? GreetingTurns.USUAL_PATIENCE : turns.patience(lastState);
     }
 
-    private void noteSilence(Collection<Optional<Hello>> answers, long sentNanos) {
-        turns.greeted(answers.stream().noneMatch(Optional::isPresent)
-                && thread.nanoTime() - sentNanos > GreetingTurns.USUAL_PATIENCE.toNanos() * 9 / 10);
+    /** Says whether there was silence. */
+    private boolean noteSilence(Collection<Optional<Hello>> answers, long sentNanos) {
+        boolean silent = answers.stream().noneMatch(Optional::isPresent)
+                && thread.nanoTime() - sentNanos > GreetingTurns.USUAL_PATIENCE.toNanos() * 9 / 10;
+        turns.greeted(silent);
+        return silent;
     }
 
     private boolean votes() {
@@ -231,7 +307,7 @@ public final class Discovery implements AutoCloseable {
         return checked
                 && metItsCluster
                 && !votes()
-                && (lastState.version() == 0 || lastState.nodes().size() >= GreetingTurns.MANY);
+                && (lastState.version() == 0 || lastState.nodes().size() >= GreetingTurns.MANY || !guides().isEmpty());
     }
 
     /** Enough for a node that only waits for the voters to elect a leader, or for news of other voters. */
@@ -240,7 +316,10 @@ public final class Discovery implements AutoCloseable {
                         seeds.stream().limit(Greeter.FEW_SEEDS), roster.orElseThrow().addresses().values().stream())
                 .distinct()
                 .toList();
-        String address = addresses.get(random.nextInt(addresses.size()));
+        // A new connection costs a small seed more than a greeting does, and guides pass on what the seeds say.
+        List<String> ofGuides = List.copyOf(guides.own(thread.nanoTime()).values());
+        List<String> among = !ofGuides.isEmpty() && random.nextInt(4) > 0 ? ofGuides : addresses;
+        String address = among.get(random.nextInt(among.size()));
         List<Hello> others = takeCallers();
         long sentNanos = thread.nanoTime();
         return greeter.greet(List.of(address)).thenCompose(answers -> {
@@ -402,6 +481,7 @@ public final class Discovery implements AutoCloseable {
         for (Hello peer : peers) {
             if (roster.map(peer::sharesHistoryWith).orElse(true)) {
                 addressBook.greetedBy(peer);
+                takeGuidesOf(peer);
                 peer.roster().ifPresent(this::adopt);
             }
         }
@@ -525,6 +605,10 @@ public final class Discovery implements AutoCloseable {
     }
 
     private Hello hello() {
+        return hello(Map.of());
+    }
+
+    private Hello hello(Map<String, String> guidesForCaller) {
         Optional<Roster> known = roster;
         List<String> voters = known.map(Roster::group).map(GroupInfo::hosts).orElse(List.of());
         return new Hello(
@@ -539,7 +623,8 @@ public final class Discovery implements AutoCloseable {
                 self.http(),
                 newcomers.count(thread.nanoTime()),
                 transport.level().inForce(),
-                transport.level().newest());
+                transport.level().newest(),
+                guidesForCaller);
     }
 
     @Override

@@ -72,8 +72,12 @@ final class Greeter {
 
     /** The answers by address, in the order given. It never fails. */
     CompletableFuture<Map<String, Optional<Hello>>> greet(List<String> addresses) {
+        return greet(addresses, patience.get());
+    }
+
+    CompletableFuture<Map<String, Optional<Hello>>> greet(List<String> addresses, Duration timeout) {
         Map<String, CompletableFuture<Optional<Hello>>> calls = new LinkedHashMap<>();
-        addresses.forEach(address -> calls.computeIfAbsent(address, this::greet));
+        addresses.forEach(address -> calls.computeIfAbsent(address, _ -> greet(address, timeout)));
         return CompletableFuture.allOf(calls.values().toArray(CompletableFuture<?>[]::new))
                 .thenApplyAsync(
                         _ -> {
@@ -84,9 +88,9 @@ final class Greeter {
                         scheduler);
     }
 
-    private CompletableFuture<Optional<Hello>> greet(String address) {
+    private CompletableFuture<Optional<Hello>> greet(String address, Duration timeout) {
         return transport
-                .callAddress(address, GREET, hello.get(), patience.get())
+                .callAddress(address, GREET, hello.get(), timeout)
                 .handle((answer, failure) -> {
                     if (failure == null) {
                         silentSeeds.remove(address);

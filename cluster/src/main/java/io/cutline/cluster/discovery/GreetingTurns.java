@@ -11,10 +11,14 @@ import java.time.Duration;
  */
 final class GreetingTurns {
     static final int MANY = 40;
+
+    /** More small newcomers than this at one seed stop greeting the others. */
+    static final int FEW = 16;
+
     static final Duration USUAL_PATIENCE = Duration.ofSeconds(1);
 
     /** The most rounds from one greeting to the next. They must take less time than a sole voter listens for. */
-    private static final int MAX_STRIDE = 5;
+    static final int MAX_STRIDE = 5;
 
     private static final int GREETINGS_PER_ROUND = 20;
 
@@ -30,6 +34,7 @@ final class GreetingTurns {
     private int mostNewcomers;
     private int smallNodesOnDisk;
     private boolean isSeed;
+    private boolean isGuided;
     private int silences;
     private int restRounds;
 
@@ -48,9 +53,24 @@ final class GreetingTurns {
         round.newcomers().ifPresent(this::hearOf);
     }
 
+    /** Whether it has {@link Guides}. Its state may then be from when few had joined. */
+    void noteGuided(boolean has) {
+        isGuided = has;
+    }
+
     /** Takes the answer to a single greeting. */
     void hear(Hello answer) {
         hearOf(answer.newcomers());
+    }
+
+    /** Takes the answer of the one seed that was greeted, of so many. Only the first few newcomers have greeted them all. */
+    void hearOneOf(int seeds, Hello answer) {
+        hearOf(answer.newcomers() + Math.max(0, answer.newcomers() - FEW) * (seeds - 1));
+    }
+
+    /** Whether it should greet one seed before it greets all, in case they are too many for that. Every third silence, it tries them all. */
+    boolean mayScout(ClusterState state) {
+        return state.version() == 0 && mayHoldBack(state) && silences % 3 != 2;
     }
 
     /** Seeds forget a newcomer a minute after it has had their answer, and it may not have joined by then. */
@@ -69,7 +89,7 @@ final class GreetingTurns {
 
     /** How many nodes may be looking for the metadata's leader, though the state in view does not list them. */
     int unlisted(ClusterState state) {
-        return state.version() > 0 ? newcomers : Math.max(mostNewcomers, smallNodesOnDisk);
+        return state.version() > 0 && !isGuided ? newcomers : Math.max(mostNewcomers, smallNodesOnDisk);
     }
 
     Duration patience(ClusterState state) {
@@ -90,14 +110,14 @@ final class GreetingTurns {
 
     /** It knows nothing that a sole voter must hear, or enough others know the same. */
     private boolean mayHoldBack(ClusterState state) {
-        return state.version() == 0 && !isSeed && (startedEmpty || smallNodesOnDisk > MAX_STRIDE * GREETINGS_PER_ROUND);
+        return (state.version() == 0 || isGuided) && !isSeed && (startedEmpty || smallNodesOnDisk > MAX_STRIDE * GREETINGS_PER_ROUND);
     }
 
     private int stride(ClusterState state) {
         boolean joined = state.version() > 0;
         int usual = Math.min(1 + (joined ? state.nodes().size() / MANY : roundsAdrift / 10), MAX_STRIDE);
         // Among hundreds, enough greet in each round anyway, and small voters could not bear more.
-        int many = mayHoldBack(state) ? unlisted(state) : smallNodesIn(state);
+        int many = Math.max(mayHoldBack(state) ? unlisted(state) : 0, smallNodesIn(state));
         return Math.max(usual, many / GREETINGS_PER_ROUND);
     }
 

@@ -2,7 +2,9 @@ package io.cutline.cluster.discovery;
 
 import io.cutline.cluster.disk.Roster;
 import io.cutline.core.wire.Added;
+import io.cutline.core.wire.Since;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -18,6 +20,7 @@ import java.util.stream.Stream;
  * @param newcomers how many nodes with empty folders have lately greeted it
  * @param level the wire level in force for it
  * @param newestLevel the highest that its build knows, or 0 from 09c368c4 and before. It is sent at every level, since it is needed at the lowest
+ * @param guides in an answer to one of a crowd, the nodes through which it can call the voters, with their addresses
  */
 record Hello(
         String name,
@@ -31,7 +34,8 @@ record Hello(
         @Added(tag = 7, skippable = true) String http,
         @Added(tag = 8, skippable = true) int newcomers,
         @Added(tag = 20, skippable = true) int level,
-        @Added(tag = 21, skippable = true) int newestLevel) {
+        @Added(tag = 21, skippable = true) int newestLevel,
+        @Since(9) @Added(tag = 22, skippable = true) Map<String, String> guides) {
     boolean sharesHistoryWith(Roster other) {
         return roster.filter(other::sharesHistoryWith).isPresent();
     }

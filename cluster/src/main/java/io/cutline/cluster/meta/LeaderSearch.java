@@ -1,10 +1,12 @@
 package io.cutline.cluster.meta;
 
+import com.google.common.collect.Comparators;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.NoReply;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
+import io.cutline.core.wire.WireLevel;
 import io.cutline.metadata.ClusterState;
 import io.cutline.metadata.GroupInfo;
 import io.cutline.metadata.NodeInfo;
@@ -42,6 +44,9 @@ final class LeaderSearch {
     /** A change takes twice as long as a poll, and the news of it as long again, all within the patience for a change. */
     private static final Duration MOST_SLOWNESS = MetadataClient.CHANGE_PATIENCE.dividedBy(4);
 
+    /** Before a newcomer calls a voter itself. There may be only two guides, and a voter that is late for them must not get the crowd. */
+    private static final int LEAST_TRIES_BY_GUIDES = 10;
+
     /** What the polls are for. */
     interface View {
         ClusterState state();
@@ -62,6 +67,9 @@ final class LeaderSearch {
         }
     }
 
+    /** This node's delegates in one version of the state. */
+    private record Choice(long version, List<String> delegates, boolean manyCoordinate) {}
+
     private final NodeInfo self;
     private final Transport transport;
     private final Scheduler scheduler;
@@ -76,6 +84,9 @@ final class LeaderSearch {
 
     private volatile Consumer<String> watch = _ -> {};
     private volatile IntSupplier unlisted = () -> 0;
+
+    private volatile Supplier<List<String>> guides = List::of;
+    private volatile Choice choice = new Choice(0, List.of(), false);
 
     /** When a voter last said that a crowd is asking. */
     private volatile OptionalLong throngNanos = OptionalLong.empty();
@@ -129,8 +140,42 @@ final class LeaderSearch {
         scheduler.execute(this::poll);
     }
 
-    void reckonWith(IntSupplier unlisted) {
+    void reckonWith(IntSupplier unlisted, Supplier<List<String>> guides) {
         this.unlisted = unlisted;
+        this.guides = guides;
+    }
+
+    /** Those through which this node calls the voters, if any. Until it has joined, they are those that a seed has named. */
+    List<String> delegates() {
+        ClusterState state = view.state();
+        List<String> named = guides.get();
+        boolean hasDelegates = MembershipTimeouts.of(state).hasDelegates();
+        if ((!hasDelegates && named.isEmpty()) || isVoter() || !WireLevel.allows(9)) {
+            return List.of();
+        }
+        if (!named.isEmpty() && !(hasDelegates && view.hasJoined())) {
+            return Collections.nCopies(Math.ceilDiv(LEAST_TRIES_BY_GUIDES, named.size()), named).stream()
+                    .flatMap(all -> Delegates.inOrderFor(self.name(), all).stream())
+                    .toList();
+        }
+        Choice known = choice;
+        if (known.version() != state.version()) {
+            long coordinators = state.nodes().values().stream()
+                    .filter(node -> node.traits().coordinates())
+                    .count();
+            known = new Choice(
+                    state.version(),
+                    Delegates.inOrderFor(self.name(), Delegates.among(state).stream().map(NodeInfo::name).toList()),
+                    coordinators > MembershipTimeouts.mostDirectCoordinators());
+            choice = known;
+        }
+        if (self.traits().coordinates() && view.hasJoined() && !known.manyCoordinate()) {
+            return List.of();
+        }
+        // The leader may be cut off from the delegates, and there is no time to try them all.
+        return isLeaseRunningOut() && writeLease.isHeld()
+                ? known.delegates().stream().limit(2).toList()
+                : known.delegates();
     }
 
     Optional<String> leader() {
@@ -207,11 +252,22 @@ final class LeaderSearch {
             return retryPause(candidates);
         }
         long nowNanos = scheduler.nanoTime();
+        if (!delegates().isEmpty()) {
+            return restBesideDelegates(askedNanos, nowNanos);
+        }
         if (waitsItsTurn()) {
             return pace().restOf(self.name(), nowNanos);
         }
         long earlyNanos = isInACrowd() ? askedNanos + LEAST_GAP_IN_A_CROWD.toNanos() - nowNanos : 0;
         return Duration.ofNanos(Math.max(0, earlyNanos));
+    }
+
+    /** A bundle is answered whole, so none of its polls is held. They cost the leader little, so a node that waits its turn rests less. */
+    private Duration restBesideDelegates(long askedNanos, long nowNanos) {
+        Duration rest = waitsItsTurn() && writeLease.isHeld()
+                ? Comparators.max(pace().hold(), pace().restOf(self.name(), nowNanos).dividedBy(2))
+                : pace().hold();
+        return Comparators.max(Duration.ZERO, rest.minusNanos(nowNanos - askedNanos));
     }
 
     /** Likewise. */
@@ -275,7 +331,7 @@ final class LeaderSearch {
     /** Whether the voters may be too busy for this node's pings, and those of many like it. */
     private boolean mayBeSwamping() {
         boolean mayBeOneOfMany = !view.hasJoined() || Timings.of(view.state()).areSparing();
-        return isInACrowd() || (mayBeOneOfMany && unheard.size() >= SILENCES_OF_A_BROKEN_LINK);
+        return isInACrowd() || isGuided() || (mayBeOneOfMany && unheard.size() >= SILENCES_OF_A_BROKEN_LINK);
     }
 
     /** In a crowd, a node pings a silent voter only if that has just answered another promptly, and so is not swamped. */
@@ -337,7 +393,11 @@ final class LeaderSearch {
     private boolean isInAThrong() {
         boolean toldSo =
                 throngNanos.stream().anyMatch(nanos -> scheduler.nanoTime() - nanos < RefusedNodes.MEMORY.toNanos());
-        return (toldSo && !writeLease.isHeld()) || (unlisted.getAsInt() > MembershipTimeouts.CROWD && leader.isEmpty());
+        return (toldSo && !writeLease.isHeld()) || (unlisted.getAsInt() > MembershipTimeouts.CROWD && (leader.isEmpty() || isGuided()));
+    }
+
+    private boolean isGuided() {
+        return !guides.get().isEmpty();
     }
 
     private boolean isVoter() {

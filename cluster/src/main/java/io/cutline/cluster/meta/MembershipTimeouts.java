@@ -1,6 +1,7 @@
 package io.cutline.cluster.meta;
 
 import com.google.common.collect.Comparators;
+import io.cutline.core.knob.Knob;
 import io.cutline.metadata.ClusterState;
 import io.cutline.metadata.NodeHash;
 import io.cutline.metadata.NodeInfo;
@@ -21,6 +22,9 @@ record MembershipTimeouts(int nodes, Timings timings) {
 
     private static final int MOST_DOUBLINGS = 2;
 
+    /** Among more nodes than this, voters of any size are called through {@link Delegates}. */
+    private static final Knob DELEGATES_ABOVE = new Knob("metadata.delegates_above", 2000, 6);
+
     MembershipTimeouts(int nodes) {
         this(nodes, Timings.DEFAULT);
     }
@@ -36,6 +40,26 @@ record MembershipTimeouts(int nodes, Timings timings) {
 
     boolean isCrowd() {
         return nodes > CROWD && timings.areSparing();
+    }
+
+    /** Whether nodes call the voters through {@link Delegates}. */
+    boolean hasDelegates() {
+        return isCrowd() || nodes > DELEGATES_ABOVE.value();
+    }
+
+    /** So many nodes that take queries may still poll the leader themselves, and so hear of a change at once. */
+    static int mostDirectCoordinators() {
+        return DELEGATES_ABOVE.value() < CROWD ? 0 : CROWD;
+    }
+
+    /** Between a delegate's bundles of one kind. */
+    Duration bundleGap() {
+        return hold().dividedBy(4);
+    }
+
+    /** Each new state costs every node a write to its disk, and a coordinator that has yet to hear of it a call before its next query. */
+    Duration listingGap() {
+        return isCrowd() ? hold().multipliedBy(3).dividedBy(4) : Duration.ZERO;
     }
 
     /** Whether this node, having lost the leader, leaves the search to those whose queries need a lease. Its write lease lasts far longer. */

@@ -57,6 +57,7 @@ public final class MetadataClient implements MetadataView {
 
     private final NodeInfo self;
     private final Transport transport;
+    private final Transport toVoters;
     private final Scheduler scheduler;
     private final Supplier<Optional<GroupInfo>> voters;
     private final Supplier<Duration> unwritableFor;
@@ -130,6 +131,8 @@ public final class MetadataClient implements MetadataView {
         writeLease = new Lease(scheduler, otherClocks, MetadataView.describeLapse(self.name()));
         search = new LeaderSearch(
                 self.withIncarnation(Optional.empty()), transport, scheduler, voters, new Polled(), lease, writeLease);
+        toVoters = new WayToVoters(transport, scheduler, keeper::history, search::delegates, () -> search.pace()
+                .bundleGap());
     }
 
     /**
@@ -143,9 +146,17 @@ public final class MetadataClient implements MetadataView {
         search.start(watch);
     }
 
-    /** Takes a count of the nodes that may be looking for the leader, though its state does not list them. */
-    public void reckonWith(IntSupplier unlisted) {
-        search.reckonWith(unlisted);
+    /**
+     * @param unlisted counts the nodes that may be looking for the leader, though the state does not list them
+     * @param guides names the {@link Delegates}, as a seed has, for as long as this node has no state
+     */
+    public void reckonWith(IntSupplier unlisted, Supplier<List<String>> guides) {
+        search.reckonWith(unlisted, guides);
+    }
+
+    /** For other calls that every node makes to the leader. It must serve them through this too, and they must bear being made twice. */
+    public Transport toVoters() {
+        return toVoters;
     }
 
     /** Listeners are told of each new state on the scheduler's thread, and must not block. */
@@ -241,7 +252,7 @@ public final class MetadataClient implements MetadataView {
 
     private CompletableFuture<ClusterState> sync(Duration patience) {
         VersionedState base = versionedState;
-        return callLeader(MetadataCalls.SYNC, syncFrom(base), SYNC_TIMEOUT, patience)
+        return callLeader(toVoters, MetadataCalls.SYNC, syncFrom(base), SYNC_TIMEOUT, patience)
                 .thenComposeAsync(stateUpdate -> hear(base, stateUpdate), scheduler)
                 .thenApply(_ -> state());
     }
@@ -391,7 +402,7 @@ public final class MetadataClient implements MetadataView {
             wasSent = true;
             return ticket.map(number -> new MetadataCalls.Proposal(request, new Ticket(number, roundTripNanos)))
                     .map(proposal -> transport.call(leader, MetadataCalls.PROPOSE, proposal, timeout))
-                    .orElseGet(() -> transport.call(leader, MetadataCalls.SUBMIT, request, timeout));
+                    .orElseGet(() -> toVoters.call(leader, MetadataCalls.SUBMIT, request, timeout));
         }
     }
 
@@ -429,7 +440,7 @@ public final class MetadataClient implements MetadataView {
     /** The leader holds the call only briefly, and in a crowd nodes rest for longer between their polls. */
     private CompletableFuture<Rpc.Empty> awaitSpread(long version, Duration more) {
         Duration limit = MetadataCalls.SPREAD_LIMIT;
-        return callLeader(MetadataCalls.SPREAD, version, limit.plusSeconds(1), CHANGE_PATIENCE)
+        return callLeader(transport, MetadataCalls.SPREAD, version, limit.plusSeconds(1), CHANGE_PATIENCE)
                 .thenCompose(done -> more.isPositive()
                         ? awaitSpread(version, more.minus(limit))
                         : CompletableFuture.completedFuture(done));
@@ -467,11 +478,11 @@ public final class MetadataClient implements MetadataView {
         return done;
     }
 
-    private <Q, R> CompletableFuture<R> callLeader(Rpc<Q, R> rpc, Q request, Duration timeout, Duration patience) {
+    private <Q, R> CompletableFuture<R> callLeader(Transport way, Rpc<Q, R> rpc, Q request, Duration timeout, Duration patience) {
         CompletableFuture<R> reply = new CompletableFuture<>();
         Scheduler.Timer timer = scheduler.schedule(patience, () -> reply.completeExceptionally(noAnswer(patience)));
         reply.whenComplete((_, _) -> timer.cancel());
-        attempt(leader -> transport.call(leader.node(), rpc, request, leader.timeoutFor(timeout)), reply);
+        attempt(leader -> way.call(leader.node(), rpc, request, leader.timeoutFor(timeout)), reply);
         return reply;
     }
 
@@ -512,8 +523,7 @@ public final class MetadataClient implements MetadataView {
         public CompletableFuture<Void> ask(String node, Duration timeout) {
             VersionedState base = versionedState;
             return base.state().version() == 0
-                    ? transport
-                            .call(node, MetadataCalls.SYNC, syncFrom(base), timeout)
+                    ? toVoters.call(node, MetadataCalls.SYNC, syncFrom(base), timeout)
                             .thenComposeAsync(stateUpdate -> hear(base, stateUpdate), scheduler)
                     : poll(node, timeout);
         }
@@ -531,18 +541,18 @@ public final class MetadataClient implements MetadataView {
         // Clients may be waiting for this poll to find the leader, for its lease, or for the next poll's word that the
         // replicas have closed.
         Duration hold = !search.mayBeHeld() || closed.size() < deletions.size() ? pace.retryPause() : pace.hold();
+        long holdMillis = search.delegates().isEmpty() ? hold.toMillis() : 0;
         long askedNanos = scheduler.nanoTime();
         NodeInfo caller = self().withSupplanting(mayBeSupplanting(base.state()));
         // Until the state has this node's address, its word would be taken for its predecessor's.
         Set<UUID> vouched = joined.isDone() ? closed : Set.of();
-        return transport
-                .call(
+        return toVoters.call(
                         node,
                         MetadataCalls.POLL,
                         new MetadataCalls.Poll(
                                 caller,
                                 base.stamp(),
-                                hold.toMillis(),
+                                holdMillis,
                                 vouched,
                                 unwritableFor.get().toMillis(),
                                 hasSlowDisk.getAsBoolean(),

@@ -89,6 +89,7 @@ final class MetadataLeader {
     private Disks disks = Disks.SOUND;
     private long lastTickNanos;
     private long reviewedNanos;
+    private long listedNanos;
     private long refilledNanos;
     private int answersLeft;
 
@@ -119,6 +120,7 @@ final class MetadataLeader {
         this.random = random;
         lastTickNanos = scheduler.nanoTime();
         reviewedNanos = lastTickNanos;
+        listedNanos = lastTickNanos;
         refilledNanos = lastTickNanos;
         reign = random.nextLong(1, Long.MAX_VALUE);
         continuity = new Continuity(replica, term, keeper, lastTickNanos);
@@ -383,6 +385,10 @@ final class MetadataLeader {
         unrest.note(heartbeats.silent(state, now), now);
         List<NodeInfo> corrections = heartbeats.corrections(state, now);
         if (!corrections.isEmpty()) {
+            if (now - listedNanos < MembershipTimeouts.of(state).listingGap().toNanos()) {
+                return Optional.empty();
+            }
+            listedNanos = now;
             corrections.forEach(
                     node -> LOG.info("Node {} at {} is {}", node.name(), node.transport(), node.up() ? "up" : "down"));
             return Optional.of(new Command.SeeNodes(corrections));

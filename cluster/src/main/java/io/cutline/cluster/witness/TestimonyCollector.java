@@ -6,6 +6,7 @@ import io.cutline.core.wire.WireLevel;
 import io.cutline.metadata.ClusterState;
 import io.cutline.metadata.IndexInfo;
 import io.cutline.metadata.Timings;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,9 @@ import java.util.stream.Stream;
  */
 public final class TestimonyCollector {
     private static final int WIRE_LEVEL = 9;
+
+    /** While an index opens, hundreds of replicas ask for hearings, and each hearing costs every node a call. */
+    private static final Duration REST_AMONG_SMALL_NODES = Duration.ofMillis(500);
 
     private final Hearings hearings;
     private final TestimonyLog log;
@@ -86,11 +90,23 @@ public final class TestimonyCollector {
                             } else {
                                 hearing.completeExceptionally(failure);
                             }
-                            if (isAwaited) {
+                            if (isAwaited && isSparing()) {
+                                isUnderWay = true;
+                                scheduler.schedule(REST_AMONG_SMALL_NODES, this::beginAfterRest);
+                            } else if (isAwaited) {
                                 begin();
                             }
                         },
                         scheduler);
+    }
+
+    private boolean isSparing() {
+        return Timings.of(log.appliedState()).areSparing();
+    }
+
+    private void beginAfterRest() {
+        isUnderWay = false;
+        begin();
     }
 
     private Testimony known() {

@@ -86,7 +86,7 @@ class DiscoveryRoundTest {
                 "",
                 0,
                 0,
-                0);
+                0, Map.of());
     }
 
     private static Hello member(String name, UUID cluster) {
@@ -103,6 +103,6 @@ class DiscoveryRoundTest {
                 "",
                 0,
                 0,
-                0);
+                0, Map.of());
     }
 }

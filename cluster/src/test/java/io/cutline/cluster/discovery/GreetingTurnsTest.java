@@ -75,6 +75,6 @@ class GreetingTurnsTest {
                 "",
                 newcomers,
                 0,
-                0);
+                0, Map.of());
     }
 }

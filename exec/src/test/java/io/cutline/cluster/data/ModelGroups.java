@@ -81,7 +81,7 @@ public final class ModelGroups implements Timelines {
         this.truths = truths;
         node = machine.process();
         gates = new ReplyGates(node, () -> timings, WireLevel.ofProcess());
-        ledger = new LedgerChecks(detours.withoutPings(), catalog, catalog::leader, node::nanoTime);
+        ledger = new LedgerChecks(catalog.toVoters(), catalog, catalog::leader, node::nanoTime);
         detours.serve(
                 GroupCalls.STATUS,
                 (_, group) -> CompletableFuture.completedFuture(leading(group)

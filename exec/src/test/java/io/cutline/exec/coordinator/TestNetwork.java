@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** A transport within one JVM. Messages are really encoded, and a test can kill a node or lose its replies. */
@@ -23,6 +24,14 @@ public final class TestNetwork {
     private volatile Predicate<Object> swallows = _ -> false;
     private volatile BiPredicate<String, Object> stalls = (_, _) -> false;
     private volatile BiConsumer<String, Object> watcher = (_, _) -> {};
+    private volatile Consumer<Call> callWatcher = _ -> {};
+
+    /** One to another node, which has been answered. */
+    record Call(String from, String to, Object request, long sentNanos, Object reply, int replyBytes) {}
+
+    void watchCalls(Consumer<Call> test) {
+        callWatcher = test;
+    }
 
     /** The test is shown each request, with the node that it goes to. */
     public void watchRequests(BiConsumer<String, Object> test) {
@@ -86,6 +95,7 @@ public final class TestNetwork {
     @SuppressWarnings("unchecked")
     private <Q, R> CompletableFuture<R> deliver(String from, String to, Rpc<Q, R> rpc, Q request) {
         watcher.accept(to, request);
+        long sentNanos = System.nanoTime();
         boolean local = from.equals(to);
         var handler = (Transport.Handler<Q, R>) handlers.get(to).get(rpc.name());
         CompletableFuture<R> handled = handler.handle(from, local ? request : replica(rpc.request(), request));
@@ -98,6 +108,7 @@ public final class TestNetwork {
             }
             byte[] bytes = rpc.reply().encode(value);
             replyBytes.merge(from, (long) bytes.length, Long::sum);
+            callWatcher.accept(new Call(from, to, request, sentNanos, value, bytes.length));
             return rpc.reply().decode(bytes);
         });
         reply.whenComplete((_, _) -> handled.cancel(false));

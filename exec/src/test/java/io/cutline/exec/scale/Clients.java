@@ -27,6 +27,10 @@ import java.util.stream.Stream;
 final class Clients {
     private static final Duration MAX_QUEUE_WAIT = Duration.ofSeconds(2);
     private static final Duration PLANNING = Duration.ofMillis(3);
+
+    /** The client's connection and the session, which a recorded join lacks. */
+    private static final Duration SESSION = Duration.ofMillis(2);
+
     private static final int MEAN_BULK = 550;
     private static final byte[] SOURCE = new byte[150];
 
@@ -71,12 +75,16 @@ final class Clients {
     private void join(Figures figures) {
         SmallNode node = anyCoordinator();
         Figures.Request request = figures.joins.begin(node.process);
-        computed(node, PLANNING)
+        Optional<RecordedJoin> recorded = cluster.replay.map(Replay::draw);
+        long beganNanos = sim.nowNanos();
+        computed(node, recorded.isPresent() ? SESSION : PLANNING)
                 .thenCompose(_ -> node.leased())
                 .thenCompose(state -> {
                     Ticket ticket = node.scans.door.enter(Team.NOBODY, 0, MAX_QUEUE_WAIT);
                     return ticket.admitted()
-                            .thenCompose(_ -> run(node, state, figures, request))
+                            .thenCompose(_ -> recorded.isPresent()
+                                    ? replay(recorded.get(), node, state, figures, beganNanos)
+                                    : run(node, state, figures, request).thenAccept(_ -> {}))
                             .whenComplete((_, _) -> ticket.close());
                 })
                 .whenComplete((_, failure) -> request.end(Optional.ofNullable(failure)
@@ -114,6 +122,38 @@ final class Clients {
                             .thenCompose(_ -> computed(node, output))
                             .whenComplete((_, _) ->
                                     node.process.schedule(Duration.ofSeconds(kind < 0.001 ? 4 : 0), lease::close));
+                });
+    }
+
+    /** As a session does, it asks the leader for a state if its cut names a newer one. */
+    private CompletableFuture<Void> replay(
+            RecordedJoin join, SmallNode node, ClusterState state, Figures figures, long beganNanos) {
+        Replay replay = cluster.replay.orElseThrow();
+        List<IndexInfo> indices = join.scans().stream()
+                .map(scan -> state.requireIndex(scan.indexName()))
+                .distinct()
+                .toList();
+        var sheet = new JoinTimes.Sheet(join.kind());
+        OtherClocks.Check clock = node.cuts.checkClock();
+        return node.cuts
+                .acquire(new Cuts.Wanted(indices, 0, false, Duration.ofSeconds(30)))
+                .thenCompose(lease -> {
+                    Cut cut = lease.cut();
+                    figures.cutAges.add((double) lease.ageMillis());
+                    judge(cut, state);
+                    boolean lags = node.state().version() < Math.max(cut.metadataVersion(), cut.postedVersion());
+                    return (lags ? node.syncWhileLeased() : node.leased())
+                            .thenCompose(_ -> replay.run(
+                                    join, node, state, cut, scan -> sheet.add(scan, sim.nowNanos(), cluster::isSlow)))
+                            .thenAccept(exact -> {
+                                if (!exact) {
+                                    violations.add("a scan lost or repeated a row");
+                                }
+                            })
+                            .thenCompose(_ -> clock.outcome(Duration.ofSeconds(10)))
+                            .thenCompose(_ -> computed(node, replay.work(join.coordinatorMicros())))
+                            .thenRun(() -> figures.times.add(sheet, sim.nowNanos() - beganNanos))
+                            .whenComplete((_, _) -> lease.close());
                 });
     }
 

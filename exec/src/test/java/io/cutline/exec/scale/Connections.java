@@ -24,8 +24,12 @@ final class Connections implements AddressedTransport {
             Rpc.of("cancel", Rpc.Lane.CONTROL, Rpc.Empty.class, Rpc.Empty.class);
     private static final Duration LONGEST_SILENCE = Duration.ofSeconds(4);
 
+    /** For a call that a voter takes out of a bundle: what the process pays for one, without the network. */
+    private static final long OWN_CALL_NANOS = 80_000;
+
     private record Route(String nameOrAddress, Rpc.Lane lane) {}
 
+    private final SmallMachine machine;
     private final SimNode process;
     private final WireLevel level = new WireLevel(WireLevel.NEWEST, WireLevel.NEWEST);
     private final Map<Route, Connection> connections = new HashMap<>();
@@ -50,17 +54,20 @@ final class Connections implements AddressedTransport {
         }
     }
 
-    Connections(SimNode process) {
-        this.process = process;
+    Connections(SmallMachine machine) {
+        this.machine = machine;
+        process = machine.process();
         process.serve(HANDSHAKE, (_, empty) -> CompletableFuture.completedFuture(empty));
         process.serve(CANCEL, (_, _) -> new CompletableFuture<>());
     }
 
     @Override
     public <Q, R> CompletableFuture<R> call(String node, Rpc<Q, R> rpc, Q request, Duration timeout) {
-        return node.equals(self())
-                ? process.call(node, rpc, request, timeout)
-                : send(node, node, rpc, request, timeout);
+        if (!node.equals(self())) {
+            return send(node, node, rpc, request, timeout);
+        }
+        machine.spend(rpc.name().startsWith("peer.") ? 0 : OWN_CALL_NANOS);
+        return process.call(node, rpc, request, timeout);
     }
 
     @Override

@@ -78,6 +78,7 @@ final class Figures {
     /** Those of the joins that have few rows, and so take their coordinator little time. */
     final Requests lightJoins = new Requests();
 
+    final JoinTimes times = new JoinTimes();
     final Requests bulks = new Requests();
     final List<Double> cutAges = new ArrayList<>();
     private final String phase;
@@ -179,6 +180,7 @@ final class Figures {
                 "cut age p50 %.0f p99 %.0f max %.0f ms"
                         .formatted(cutAgeMillis(0.5), cutAgeMillis(0.99), cutAgeMillis(1)),
                 machines(),
-                "calls: " + calls());
+                "calls: " + calls())
+ + times.lines().map(line -> "\n  " + line).collect(Collectors.joining());
     }
 }

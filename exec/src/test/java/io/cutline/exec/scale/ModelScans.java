@@ -8,6 +8,7 @@ import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
 import io.cutline.core.memory.Memory;
 import io.cutline.core.rpc.Rpc;
+import io.cutline.core.rpc.Transport;
 import io.cutline.core.wire.Codec;
 import io.cutline.cut.Cut;
 import io.cutline.exec.admission.Admission;
@@ -37,7 +38,7 @@ import java.util.stream.LongStream;
 
 /** One node's real exchange, relay and door, with a worker that only takes time. A few shards of each scan give a row, to be counted. */
 final class ModelScans {
-    private static final int SHARDS_PER_ROW = 100;
+    static final int SHARDS_PER_ROW = 100;
     private static final long MEAN_SCAN_NANOS = 700_000;
     private static final int MEAN_KEY_BYTES = 1500;
     private static final Packed NO_ROWS = Packed.of(Codec.of(ScanReply.Rows.class), new ScanReply.Rows(List.of()));
@@ -51,7 +52,7 @@ final class ModelScans {
     private final ExchangeManager exchanges;
     private final Memory memory = Memory.ofNode(Long.MAX_VALUE);
 
-    ModelScans(SmallMachine machine, PeerHealth health, MetadataView catalog, ModelGroups groups, Branching branching) {
+    ModelScans(SmallMachine machine, Transport wire, PeerHealth health, MetadataView catalog, ModelGroups groups, Branching branching) {
         this.machine = machine;
         this.catalog = catalog;
         this.groups = groups;
@@ -59,7 +60,8 @@ final class ModelScans {
         door = new Admission(node.self(), 1, node, _ -> QueueDelay.NONE, ColdStart.over());
 
         exchanges = new ExchangeManager(health, node, catalog, branching, door::heard);
-        node.serve(WorkerCalls.SCAN, (_, request) -> work(request));
+        wire.serve(WorkerCalls.SCAN, (_, request) -> work(request));
+        wire.serve(WorkerCalls.BULK_SCAN, (_, request) -> work(request));
         node.serve(WorkerCalls.RELEASE, (_, _) -> CompletableFuture.completedFuture(Rpc.Empty.INSTANCE));
         new Relay(exchanges, this::work, node, memory::part, 1 << 20).serve();
     }
@@ -101,21 +103,27 @@ final class ModelScans {
      * @param weight its keys and its work, as a multiple of the mean
      */
     CompletableFuture<Boolean> scan(IndexInfo index, Cut cut, double weight, RandomGenerator random) {
-        long[] seqNos = cut.seqNos(index);
         var fragment = new Fragment(
                 index.name(),
                 random.nextInt(SHARDS_PER_ROW),
                 (long) (weight * MEAN_SCAN_NANOS),
                 new byte[(int) (weight * MEAN_KEY_BYTES)]);
+        UUID id = new UUID(random.nextLong(), random.nextLong());
+        return scan(id, index, 0, index.settings().shards(), cut, fragment, index.name().hashCode());
+    }
+
+    /** The same, of the shards from one up to another. */
+    CompletableFuture<Boolean> scan(UUID id, IndexInfo index, int from, int to, Cut cut, Fragment fragment, int shape) {
+        long[] seqNos = cut.seqNos(index);
         var job = new ExchangeManager.Job(
-                new UUID(random.nextLong(), random.nextLong()),
+                id,
                 index,
-                IntStream.range(0, seqNos.length)
+                IntStream.range(from, to)
                         .mapToObj(shard -> ShardCursor.start(shard, seqNos[shard]))
                         .toList(),
                 Packed.of(Codec.of(Fragment.class), fragment),
                 false,
-                index.name().hashCode(),
+                shape,
                 List.of(),
                 Optional.empty(),
                 false,
@@ -128,10 +136,8 @@ final class ModelScans {
                 .thenApply(rows -> rows.stream()
                         .sorted()
                         .toList()
-                        .equals(LongStream.iterate(
-                                        fragment.sample(),
-                                        shard -> shard < seqNos.length,
-                                        shard -> shard + SHARDS_PER_ROW)
+                        .equals(LongStream.range(from, to)
+                                .filter(shard -> shard % SHARDS_PER_ROW == fragment.sample())
                                 .boxed()
                                 .toList()));
     }

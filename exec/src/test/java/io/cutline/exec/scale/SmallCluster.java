@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
@@ -49,6 +50,12 @@ final class SmallCluster {
 
     /** Whether nodes have to greet the seeds to hear of the voters, and pay for their connections. */
     boolean discovers;
+
+    /** Set before any node starts. Without it, joins are of one made-up shape. */
+    Optional<Replay> replay = Optional.empty();
+
+    /** When each process found itself listed, in true time. */
+    final List<Long> joinedNanos = new ArrayList<>();
 
     private long poweredNanos;
 
@@ -178,6 +185,11 @@ final class SmallCluster {
                                 true,
                                 false,
                                 traits)));
+        node(number).catalog.joined().thenRun(() -> joinedNanos.add(sim.nowNanos()));
+    }
+
+    boolean isSlow(String node) {
+        return machines.get(Integer.parseInt(node.substring(1))).isSlow;
     }
 
     SmallNode node(int number) {

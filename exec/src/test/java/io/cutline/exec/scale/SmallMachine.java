@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 
 /** A virtual machine of one core, whose network is a tunnel on that core. The prices are fitted to results/thousand-nodes.txt. */
@@ -29,6 +30,7 @@ public final class SmallMachine implements SimCore.Tariff {
     private static final int MOST_WITH_LASTING_PATHS = 256;
 
     final String name;
+    final boolean isSlow;
     final Map<UUID, CallingRaft.Disk> disks = new HashMap<>();
     final ModelRosterDisk rosterDisk = new ModelRosterDisk();
     private final Simulation sim;
@@ -37,12 +39,14 @@ public final class SmallMachine implements SimCore.Tariff {
     private SimNode process;
     private boolean cold;
     private double burden;
+    private IntSupplier callPercent = () -> 100;
 
     SmallMachine(Simulation sim, String name, int among) {
         this.sim = sim;
         this.name = name;
         pathsClose = among > MOST_WITH_LASTING_PATHS;
-        double slowness = (sim.random().nextInt(3) == 0 ? SLOW : 1) * 3 / (SLOW + 2);
+        isSlow = sim.random().nextInt(3) == 0;
+        double slowness = (isSlow ? SLOW : 1) * 3 / (SLOW + 2);
         core = new SimCore(
                 sim,
                 this,
@@ -57,6 +61,10 @@ public final class SmallMachine implements SimCore.Tariff {
         burden = 2.3;
     }
 
+    void priceCallsAt(IntSupplier percent) {
+        callPercent = percent;
+    }
+
     @Override
     public long messageNanos(Rpc.Lane lane, int bytes) {
         long bothWays = switch (lane) {
@@ -66,7 +74,7 @@ public final class SmallMachine implements SimCore.Tariff {
         };
         // Writes and commands have ids that no seed decides, and whose encodings differ in length.
         int chargedBytes = lane == Rpc.Lane.WRITE || bytes < 1024 ? 0 : bytes;
-        return bothWays / 2 + 10L * chargedBytes;
+        return bothWays * callPercent.getAsInt() / 200 + 10L * chargedBytes;
     }
 
     @Override
@@ -98,6 +106,10 @@ public final class SmallMachine implements SimCore.Tariff {
 
     Map<String, Long> callsByName() {
         return process == null ? new TreeMap<>() : process.callsByName();
+    }
+
+    long freeAtNanos() {
+        return core.freeAtNanos();
     }
 
     long busyNanos() {

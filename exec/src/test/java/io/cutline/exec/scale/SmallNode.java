@@ -7,7 +7,12 @@ import io.cutline.cluster.disk.Roster;
 import io.cutline.cluster.meta.MetadataClient;
 import io.cutline.cluster.meta.MetadataService;
 import io.cutline.cluster.meta.StateKeeper;
+import io.cutline.cluster.witness.Hearings;
+import io.cutline.cluster.witness.Testimony;
+import io.cutline.cluster.witness.TestimonyCollector;
+import io.cutline.cluster.witness.Verdicts;
 import io.cutline.cluster.write.Documents;
+import io.cutline.core.rpc.Transport;
 import io.cutline.cut.CutService;
 import io.cutline.metadata.ClusterState;
 import io.cutline.metadata.History;
@@ -17,6 +22,7 @@ import io.cutline.metadata.OtherClocks;
 import io.cutline.net.health.Detours;
 import io.cutline.net.health.PeerHealth;
 import io.cutline.net.health.SecondClock;
+import io.cutline.net.relay.Tree;
 import io.cutline.net.transport.ClockReading;
 import io.cutline.raft.CallingRaft;
 import io.cutline.simulation.SimNode;
@@ -49,9 +55,11 @@ final class SmallNode implements MetadataView {
         process = machine.process();
         Simulation sim = cluster.sim;
         Optional<Connections> connections =
-                cluster.discovers ? Optional.of(new Connections(process)) : Optional.empty();
+                cluster.discovers ? Optional.of(new Connections(machine)) : Optional.empty();
         Optional<Discovery> discovery = connections.map(transport -> discovery(cluster, self, transport));
-        PeerHealth health = new PeerHealth(connections.isPresent() ? connections.get() : process, process);
+        Transport plain = connections.isPresent() ? connections.get() : process;
+        Transport wire = cluster.replay.map(replay -> replay.around(plain, machine)).orElse(plain);
+        PeerHealth health = new PeerHealth(wire, process);
         process.tellOfClosures(health::checkIfDead);
         Detours detours = new Detours(health.transport(), process, health, this::state);
         SecondClock secondClock =
@@ -94,16 +102,27 @@ final class SmallNode implements MetadataView {
             }
         }
         ModelGroups groups = new ModelGroups(sim, machine, detours, raft, catalog, cluster.truths);
-        groups.ledger().serving(() -> CompletableFuture.completedFuture(metadata.current()), CutService::floorsIn);
         documents = new Documents(detours, process, health, this);
+        Hearings hearings = new Hearings(
+                detours.withoutPings(),
+                process,
+                documents.witness(),
+                () -> Testimony.NONE,
+                _ -> CompletableFuture.completedFuture(Verdicts.NONE),
+                Tree.DEFAULT);
+        groups.ledger()
+                .serving(
+                        new TestimonyCollector(hearings, metadata, process, sim.random())::hearAll,
+                        () -> CompletableFuture.completedFuture(metadata.current()),
+                        CutService::floorsIn);
         cuts = new CutService(
                 detours, process, health, this, metadata, groups, (_, _, _) -> Optional.empty(), sim.random());
-        scans = new ModelScans(machine, health, this, groups, cluster.shape.branching());
+        scans = new ModelScans(machine, wire, health, this, groups, cluster.shape.branching());
         cuts.start();
         catalog.start(_ -> true, () -> true, health::watch);
         discovery.ifPresent(own -> {
             own.recall(machine.rosterDisk.state);
-            catalog.reckonWith(own::unlisted);
+            catalog.reckonWith(own::unlisted, own::guides);
             own.start(catalog::leader);
         });
     }

@@ -88,7 +88,7 @@ public final class Relays {
         carried.forEach(rpc -> rpcs.put(rpc.name(), rpc));
         carriage = new StreamingCall<>(
                 transport, scheduler, Rpc.of("relay.carry", Rpc.Lane.WRITE, Load.class, Receipt.class), this::pass);
-        scheduler.repeat(WATCH_EVERY, () -> grid().neighbours(transport.self()).forEach(health::keepInView));
+        scheduler.repeat(WATCH_EVERY, () -> grid().neighbours(transport.self()).stream().filter(this::mayRelay).forEach(health::keepInView));
         scheduler.repeat(REVIEW_EVERY, this::abandonBacklogged);
     }
 
@@ -184,9 +184,15 @@ public final class Relays {
                         transport.self(),
                         destination,
                         hop -> catalog.state().isUp(hop)
+                                && mayRelay(hop)
                                 && health.isFitToRelay(hop)
                                 && !badWays.includes(hop, destination, scheduler.nanoTime())
                                 && !health.isBacklogged(hop, destination));
+    }
+
+    /** Among small nodes, the metadata's voters have enough to do. */
+    private boolean mayRelay(String node) {
+        return !health.timings().areSparing() || !catalog.state().metadata().isOn(node);
     }
 
     private Grid grid() {
