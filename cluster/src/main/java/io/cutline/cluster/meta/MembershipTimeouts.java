@@ -62,6 +62,11 @@ record MembershipTimeouts(int nodes, Timings timings) {
         return isCrowd() ? hold().multipliedBy(3).dividedBy(4) : Duration.ZERO;
     }
 
+    /** After a plan that took so long. Among a thousand nodes one takes a tenth of a second or more, and each new state calls for another. */
+    Duration planningGap(long tookNanos) {
+        return isCrowd() ? Comparators.min(Duration.ofNanos(10 * tookNanos), down()) : Duration.ZERO;
+    }
+
     /** Whether this node, having lost the leader, leaves the search to those whose queries need a lease. Its write lease lasts far longer. */
     boolean waitsItsTurn(NodeInfo node) {
         return isCrowd() && !node.traits().coordinates();

@@ -90,6 +90,7 @@ final class MetadataLeader {
     private long lastTickNanos;
     private long reviewedNanos;
     private long listedNanos;
+    private long planFromNanos;
     private long refilledNanos;
     private int answersLeft;
 
@@ -121,6 +122,7 @@ final class MetadataLeader {
         lastTickNanos = scheduler.nanoTime();
         reviewedNanos = lastTickNanos;
         listedNanos = lastTickNanos;
+        planFromNanos = lastTickNanos;
         refilledNanos = lastTickNanos;
         reign = random.nextLong(1, Long.MAX_VALUE);
         continuity = new Continuity(replica, term, keeper, lastTickNanos);
@@ -421,7 +423,11 @@ final class MetadataLeader {
         Guests guests = new Guests(state, input.conditions(), heartbeats.wishes(), rooms);
         List<GroupChange> changes = guests.departures();
         if (changes.isEmpty() && !needsNoPlan.equals(Optional.of(input))) {
+            if (now - planFromNanos < 0) {
+                return Optional.empty();
+            }
             changes = plan(state, input.conditions());
+            planFromNanos = now + MembershipTimeouts.of(state).planningGap(scheduler.nanoTime() - now).toNanos();
             needsNoPlan = changes.isEmpty() ? Optional.of(input) : needsNoPlan;
         }
         changes = changes.isEmpty() ? guests.arrivals() : changes;

@@ -6,11 +6,14 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -25,6 +28,10 @@ final class ReplicaSetFinder {
     private final Map<String, Integer> seats = new HashMap<>();
     private final SequencedSet<String> unused;
     private final Map<String, Integer> unusedByZone = new HashMap<>();
+    /** By zone, in the ring's order. */
+    private final Map<String, Set<String>> unusedIn = new HashMap<>();
+
+    private final Map<String, Set<String>> fellows = new HashMap<>();
     /** How many shards lie on just these nodes. */
     private final Map<List<String>, Long> shardsOn = new LinkedHashMap<>();
     /** How many shards each two nodes both hold. */
@@ -45,6 +52,7 @@ final class ReplicaSetFinder {
                         .orElseThrow();
         ring.forEach(node -> seats.put(node, seats.size()));
         ring.forEach(node -> unusedByZone.merge(state.zoneOf(node), 1, Integer::sum));
+        ring.forEach(node -> unusedIn.computeIfAbsent(state.zoneOf(node), _ -> new LinkedHashSet<>()).add(node));
         state.dataGroups().filter(group -> group.planned().size() == width).forEach(this::note);
     }
 
@@ -57,6 +65,7 @@ final class ReplicaSetFinder {
         List<String> nodes = group.planned().stream().sorted().toList();
         shardsOn.merge(nodes, (long) group.shardCount(), Long::sum);
         for (String node : nodes) {
+            fellows.computeIfAbsent(node, _ -> new HashSet<>()).addAll(nodes);
             NodeCounts peers = shared.computeIfAbsent(node, _ -> new NodeCounts());
             nodes.forEach(peer -> peers.add(peer, group.shardCount()));
         }
@@ -77,7 +86,7 @@ final class ReplicaSetFinder {
         // To draw on the fullest zones always leaves enough for the rest.
         Comparator<String> fullestZone = Comparator.comparingInt(node -> -unusedByZone.get(state.zoneOf(node)));
         for (int left = setsLeftIn(unusedByZone); left > 0; left--) {
-            adopt(grownFrom(Collections.min(unused, fullestZone), fullestZone));
+            adopt(grownFrom(candidatesFor(List.of()).min(fullestZone).orElseThrow(), fullestZone));
         }
         unused.forEach(this::attach);
         // In the ring's order, so that they are listed alike however they were found.
@@ -97,6 +106,7 @@ final class ReplicaSetFinder {
             if (setsLeftIn(left) >= setsLeftIn(unusedByZone) - 1) {
                 unusedByZone.putAll(left);
                 nodes.forEach(unused::remove);
+                nodes.forEach(node -> unusedIn.get(state.zoneOf(node)).remove(node));
                 sets.add(new ArrayList<>(nodes));
             }
         }
@@ -119,14 +129,25 @@ final class ReplicaSetFinder {
     private List<String> grownFrom(String seed, Comparator<String> preferred) {
         List<String> set = new ArrayList<>(List.of(seed));
         while (set.size() < width) {
-            set.add(unused.stream()
-                    .filter(node -> !set.contains(node))
+            set.add(candidatesFor(set)
                     .min(Comparator.<String>comparingInt(node -> Zones.crowding(state, node, set))
                             .thenComparing(preferred)
                             .thenComparingInt(node -> -affinity(node, set)))
                     .orElseThrow());
         }
         return set;
+    }
+
+    /** The unused nodes that share shards with these, and the first other of each zone, in the ring's order. The rest are no better. */
+    private Stream<String> candidatesFor(List<String> set) {
+        Predicate<String> isFree = node -> unused.contains(node) && !set.contains(node);
+        return Stream.concat(
+                        set.stream()
+                                .flatMap(node -> fellows.getOrDefault(node, Set.of()).stream())
+                                .filter(isFree),
+                        unusedIn.values().stream()
+                                .flatMap(zone -> zone.stream().filter(isFree).findFirst().stream()))
+                .sorted(Comparator.comparing(seats::get));
     }
 
     /** A zone's spare nodes spread over the sets, so that each can carry its part. Otherwise as few sets as possible are widened. */

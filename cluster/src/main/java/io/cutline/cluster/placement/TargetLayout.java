@@ -17,6 +17,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -175,14 +176,20 @@ final class TargetLayout {
         }
 
         void gather(List<ReplicaSet> sets) {
+            Map<String, Integer> placeOfItsSet = new HashMap<>();
+            IntStream.range(0, sets.size())
+                    .forEach(place -> sets.get(place).nodes().forEach(node -> placeOfItsSet.put(node, place)));
             for (int i = 0; i < groups.size() && !sets.isEmpty(); i++) {
                 GroupInfo now = groups.get(i);
                 int group = i;
                 if (belongsOnSet(now)) {
                     Comparator<String> preferred = Comparator.<String, Boolean>comparing(node -> !now.isOn(node))
                             .thenComparing(spread.lightestFirst());
-                    sets.stream()
-                            .filter(set -> set.nodes().stream().anyMatch(now::isOn))
+                    now.planned().stream()
+                            .flatMap(node -> Stream.ofNullable(placeOfItsSet.get(node)))
+                            .sorted()
+                            .distinct()
+                            .map(sets::get)
                             .map(set -> Zones.spreadOut(state, set.nodes(), width, preferred))
                             .filter(to -> allows(group, to))
                             .min(Comparator.<List<String>>comparingInt(to -> copiesFor(group, to))

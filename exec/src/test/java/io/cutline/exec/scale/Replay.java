@@ -24,8 +24,8 @@ import java.util.function.IntSupplier;
  * only charged for theirs.
  */
 final class Replay {
-    /** At each end. A real coordinator took in and joined 30 MB in a quarter of a second, and 11 MB in half of that. */
-    private static final long NANOS_PER_REPLY_BYTE = 7;
+    /** At each end. A real coordinator took 140 ms over the last of 10 MB. */
+    private static final long NANOS_PER_REPLY_BYTE = 14;
 
     private record Traced(ScanTrace trace, ScanTrace.Call call) {}
 
