@@ -314,10 +314,15 @@ final class LeaderSearch {
             askPatiently(missed);
         }
         if (unheard.contains(missed)) {
-            return pace().turnOf(self.name(), missesWithoutReply);
+            return turnAfter(missesWithoutReply);
         }
         boolean hasAskedAll = misses > 1 && (misses - 2) % candidates.size() == 0;
-        return hasAskedAll ? pace().turnOf(self.name(), 0) : RETRY_PAUSE;
+        return hasAskedAll ? turnAfter(0) : RETRY_PAUSE;
+    }
+
+    /** Delegates bound what the voters get, so there is then no turn to wait for. */
+    private Duration turnAfter(int silent) {
+        return delegates().isEmpty() ? pace().turnOf(self.name(), silent) : pace().hold();
     }
 
     /** One broken link must not cost this node its lease, or keep it from joining. */

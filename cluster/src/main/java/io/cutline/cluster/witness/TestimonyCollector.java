@@ -90,7 +90,7 @@ public final class TestimonyCollector {
                             } else {
                                 hearing.completeExceptionally(failure);
                             }
-                            if (isAwaited && isSparing()) {
+                            if (isSparing()) {
                                 isUnderWay = true;
                                 scheduler.schedule(REST_AMONG_SMALL_NODES, this::beginAfterRest);
                             } else if (isAwaited) {
@@ -106,7 +106,9 @@ public final class TestimonyCollector {
 
     private void beginAfterRest() {
         isUnderWay = false;
-        begin();
+        if (isAwaited) {
+            begin();
+        }
     }
 
     private Testimony known() {

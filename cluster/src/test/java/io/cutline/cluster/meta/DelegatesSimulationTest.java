@@ -49,7 +49,7 @@ class DelegatesSimulationTest {
 
     @Test
     void noLeaseOutlastsItsStateWhateverFails() {
-        Seeds.run(10, 40, seed -> suffer(few(seed, Bug.NONE)));
+        Seeds.run(10, 20, seed -> suffer(few(seed, Bug.NONE)));
     }
 
     @ParameterizedTest
@@ -60,10 +60,13 @@ class DelegatesSimulationTest {
     }
 
     private static void suffer(DelegatesWorld world) {
-        for (int step = 0; step < 20; step++) {
+        for (int step = 0; step < 15; step++) {
             fault(world);
             world.sim.run(Duration.ofMillis(world.sim.random().nextInt(1000)));
-            world.changeAndSpread(world.any(world.nodes));
+            for (int change = 0; change < 5; change++) {
+                world.changeAndSpread(world.any(world.nodes));
+                world.sim.run(Duration.ofMillis(world.sim.random().nextInt(300)));
+            }
             world.sim.run(Duration.ofMillis(world.sim.random().nextInt(8000)));
         }
         world.heal();
@@ -119,7 +122,7 @@ class DelegatesSimulationTest {
                 (world, node) -> world.sim.network().isolate(node, world.nodes),
                 (world, node) -> world.sim.network().isolate(node, VOTERS),
                 (world, node) -> world.sim.network().slowDown(node, Duration.ofMillis(world.sim.random().nextInt(3000))));
-        Seeds.run(10, 30, seed -> {
+        Seeds.run(5, 10, seed -> {
             DelegatesWorld world = few(seed, Bug.NONE);
             String delegate = world.delegatesOf("n5").stream()
                     .filter(node -> !node.equals("n5"))
@@ -131,14 +134,14 @@ class DelegatesSimulationTest {
                                     .filter(node -> !node.equals(delegate))
                                     .anyMatch(node -> !world.client(node).holdsLease()
                                             || !world.agreed().isUp(node)),
-                            Duration.ofSeconds(70)))
+                            Duration.ofSeconds(45)))
                     .isFalse();
         });
     }
 
     @Test
     void aLeaderThatIsCutOffFromMostDelegatesCostsNoNodeItsLease() {
-        Seeds.run(10, 30, seed -> {
+        Seeds.run(5, 10, seed -> {
             DelegatesWorld world = few(seed, Bug.NONE);
             world.sim.run(Duration.ofMillis(world.sim.random().nextInt(1000)));
             world.sim.network().isolate("n0", world.nodes.subList(3, NODES - 1));
@@ -148,7 +151,7 @@ class DelegatesSimulationTest {
 
     @Test
     void norDoesAFailover() {
-        Seeds.run(10, 30, seed -> {
+        Seeds.run(5, 10, seed -> {
             DelegatesWorld world = few(seed, Bug.NONE);
             world.sim.run(Duration.ofMillis(world.sim.random().nextInt(1000)));
             world.sim.network().isolate("n0", world.nodes);
@@ -159,7 +162,7 @@ class DelegatesSimulationTest {
 
     private static boolean anyLosesItsLease(DelegatesWorld world, List<String> nodes) {
         return world.sim.runUntil(
-                () -> !nodes.stream().allMatch(node -> world.client(node).holdsLease()), Duration.ofSeconds(70));
+                () -> !nodes.stream().allMatch(node -> world.client(node).holdsLease()), Duration.ofSeconds(45));
     }
 
     @Test

@@ -65,10 +65,11 @@ final class DelegatesWorld {
     private final NodeTraits traits;
     private final Map<String, MetadataClient> clients = new TreeMap<>();
     private final List<Run> processes = new ArrayList<>();
+    private final List<MetadataService> voters = new ArrayList<>();
     private final MetadataMachine truth;
     private final Map<Long, ClusterState> states = new HashMap<>(Map.of(0L, ClusterState.EMPTY));
 
-    /** By true time, a version that was committed by then. */
+    /** By true time, a version that some voter had applied by then. Until that, a leader may not know of its commit. */
     private final NavigableMap<Long, Long> versions = new TreeMap<>(Map.of(Long.MIN_VALUE, 0L));
 
     private int applied;
@@ -100,6 +101,7 @@ final class DelegatesWorld {
         var service = new MetadataService(
                 detours, new ModelHost(node, log), node, Duration.ofHours(1), WRITE_LEASE, sim.random());
         if (VOTERS.contains(name)) {
+            voters.add(service);
             try {
                 service.open(Files.createTempDirectory(folder, name), METADATA, _ -> {});
             } catch (IOException e) {
@@ -136,13 +138,12 @@ final class DelegatesWorld {
         while (applied < log.committed().size()) {
             truth.apply(new Machine.Position(1, applied), log.committed().get(applied++));
             states.put(truth.state().version(), truth.state());
-            versions.put(sim.nowNanos(), truth.state().version());
         }
         return truth.state();
     }
 
     private void judge() {
-        agreed();
+        versions.put(sim.nowNanos(), voters.stream().mapToLong(MetadataService::stateVersion).max().orElseThrow());
         for (Run run : processes) {
             if (!excused.contains(run.node())) {
                 requireFresh(run, run.client().holdsLease(), Lease.LENGTH, spread);

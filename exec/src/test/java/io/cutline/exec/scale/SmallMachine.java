@@ -39,6 +39,7 @@ public final class SmallMachine implements SimCore.Tariff {
     private SimNode process;
     private boolean cold;
     private double burden;
+    private long pathsOpenUntilNanos;
     private IntSupplier callPercent = () -> 100;
 
     SmallMachine(Simulation sim, String name, int among) {
@@ -61,6 +62,11 @@ public final class SmallMachine implements SimCore.Tariff {
         burden = 2.3;
     }
 
+    /** Stands for a warm-up that is too long to simulate: for so long, the first message to a peer finds its path open. */
+    void openPathsFor(Duration time) {
+        pathsOpenUntilNanos = sim.nowNanos() + time.toNanos();
+    }
+
     void priceCallsAt(IntSupplier percent) {
         callPercent = percent;
     }
@@ -79,6 +85,9 @@ public final class SmallMachine implements SimCore.Tariff {
 
     @Override
     public long coldPathNanos(long idleNanos) {
+        if (idleNanos == Long.MAX_VALUE && sim.nowNanos() < pathsOpenUntilNanos) {
+            return 0;
+        }
         return pathsClose && idleNanos > 30_000_000_000L ? 30_000_000 : 0;
     }
 

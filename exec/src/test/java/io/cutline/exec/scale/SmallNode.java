@@ -12,6 +12,7 @@ import io.cutline.cluster.witness.Testimony;
 import io.cutline.cluster.witness.TestimonyCollector;
 import io.cutline.cluster.witness.Verdicts;
 import io.cutline.cluster.write.Documents;
+import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Transport;
 import io.cutline.cut.CutService;
 import io.cutline.metadata.ClusterState;
@@ -38,6 +39,8 @@ import java.util.concurrent.CompletableFuture;
 final class SmallNode implements MetadataView {
     /** To decode a new state of the metadata, store it and act on it. */
     private static final long NANOS_PER_LISTED_NODE = 10_000;
+
+    private static final Rpc<Rpc.Empty, Rpc.Empty> RECENT = Rpc.of("recent", Rpc.Lane.QUERY, Rpc.Empty.class, Rpc.Empty.class);
 
     final SmallMachine machine;
     final SimNode process;
@@ -118,12 +121,18 @@ final class SmallNode implements MetadataView {
         cuts = new CutService(
                 detours, process, health, this, metadata, groups, (_, _, _) -> Optional.empty(), sim.random());
         scans = new ModelScans(machine, wire, health, this, groups, cluster.shape.branching());
+        process.serve(RECENT, (_, empty) -> CompletableFuture.completedFuture(empty));
         cuts.start();
         catalog.start(_ -> true, () -> true, health::watch);
         discovery.ifPresent(own -> {
             own.recall(machine.rosterDisk.state);
             catalog.reckonWith(own::unlisted, own::guides);
             own.start(catalog::leader);
+            // For their recent queries.
+            own.mayAskSeeds()
+                    .thenAccept(may -> cluster.seeds().stream()
+                            .filter(_ -> may)
+                            .forEach(seed -> connections.get().callAddress(seed, RECENT, Rpc.Empty.INSTANCE, Duration.ofSeconds(2))));
         });
     }
 

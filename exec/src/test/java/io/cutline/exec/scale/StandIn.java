@@ -32,7 +32,7 @@ final class StandIn {
         // are slow.
         settings.put("discover_within", 0);
         // What calls cost of the usual prices, and computing of what it did where the joins were recorded.
-        settings.putAll(Map.of("call_percent", 100, "work_percent", 100));
+        settings.putAll(Map.of("call_percent", 100, "work_percent", 100, "settle", 0, "open_paths", 0));
     }
 
     static void main(String[] arguments) throws IOException {
@@ -58,7 +58,6 @@ final class StandIn {
         if (parts[0].equals("replay")) {
             recorded.clear();
             recorded.addAll(RecordedJoin.read(Path.of(parts[1])));
-        } else if (parts[0].startsWith("x.")) { System.setProperty(parts[0], parts[1]); // DEBUG
         } else if (!argument.contains("=")) {
             clients = clients.or(() -> Optional.of(open()));
             Duration time = Duration.ofSeconds(Integer.parseInt(parts[1]));
@@ -105,11 +104,13 @@ final class StandIn {
         System.out.printf(
                 "half were listed at %.0f s, nine in ten at %.0f s, and the last at %.0f s%n",
                 times.get(times.size() / 2) / 1e9, times.get(times.size() * 9 / 10) / 1e9, times.getLast() / 1e9);
+        cluster.sim.run(Duration.ofSeconds(settings.get("settle")));
         Duration opened = cluster.open();
         figures.end();
         System.out.printf(
                 "all joined after %d s, and had cuts of the indices %d s later; the busiest machine was %.0f%% busy%n",
                 joined.toSeconds(), opened.toSeconds(), figures.busyPercent(1));
+        cluster.machines.forEach(machine -> machine.openPathsFor(Duration.ofSeconds(settings.get("open_paths"))));
         return new Clients(cluster);
     }
 }
