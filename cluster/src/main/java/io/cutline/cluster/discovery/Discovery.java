@@ -208,7 +208,10 @@ public final class Discovery implements AutoCloseable {
             boolean silent = noteSilence(answers.values(), sentNanos);
             boolean isOneOfMany = turns.unlisted(lastState) > GreetingTurns.FEW;
             mayAskSeeds.complete(!silent && !isOneOfMany);
-            return silent || (isOneOfMany && answer.filter(heard -> scout.mayGoBy(heard, roster)).isPresent())
+            return silent
+                            || (isOneOfMany
+                                    && answer.filter(heard -> scout.mayGoBy(heard, roster))
+                                            .isPresent())
                     ? takeTheWordOf(answer)
                     : greetRound();
         });
@@ -241,7 +244,9 @@ public final class Discovery implements AutoCloseable {
     }
 
     private void takeGuidesOf(Hello peer) {
-        if (lastState.version() == 0 && self.traits().isSmall() && !peer.guides().isEmpty()) {
+        if (lastState.version() == 0
+                && self.traits().isSmall()
+                && !peer.guides().isEmpty()) {
             peer.guides().forEach(transport::learnIfUnknown);
             guides.take(peer.guides(), thread.nanoTime());
         }

@@ -89,18 +89,15 @@ final class Greeter {
     }
 
     private CompletableFuture<Optional<Hello>> greet(String address, Duration timeout) {
-        return transport
-                .callAddress(address, GREET, hello.get(), timeout)
-                .handle((answer, failure) -> {
-                    if (failure == null) {
-                        silentSeeds.remove(address);
-                    } else if (seeds.contains(address)) {
-                        silentSeeds.put(
-                                address,
-                                String.valueOf(CutlineException.of(failure).getMessage()));
-                    }
-                    return Optional.ofNullable(answer);
-                });
+        return transport.callAddress(address, GREET, hello.get(), timeout).handle((answer, failure) -> {
+            if (failure == null) {
+                silentSeeds.remove(address);
+            } else if (seeds.contains(address)) {
+                silentSeeds.put(
+                        address, String.valueOf(CutlineException.of(failure).getMessage()));
+            }
+            return Optional.ofNullable(answer);
+        });
     }
 
     boolean hasSeedOfOtherVersion() {

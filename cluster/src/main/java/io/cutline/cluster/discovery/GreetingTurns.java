@@ -110,7 +110,9 @@ final class GreetingTurns {
 
     /** It knows nothing that a sole voter must hear, or enough others know the same. */
     private boolean mayHoldBack(ClusterState state) {
-        return (state.version() == 0 || isGuided) && !isSeed && (startedEmpty || smallNodesOnDisk > MAX_STRIDE * GREETINGS_PER_ROUND);
+        return (state.version() == 0 || isGuided)
+                && !isSeed
+                && (startedEmpty || smallNodesOnDisk > MAX_STRIDE * GREETINGS_PER_ROUND);
     }
 
     private int stride(ClusterState state) {

@@ -30,7 +30,9 @@ final class Guides {
             pioneers.clear();
             pioneersSinceNanos = nowNanos;
         }
-        if (pioneers.size() < PIONEERS && caller.roster().isEmpty() && !state.metadata().isOn(caller.name())) {
+        if (pioneers.size() < PIONEERS
+                && caller.roster().isEmpty()
+                && !state.metadata().isOn(caller.name())) {
             pioneers.put(caller.name(), caller.address());
         }
         Map<String, String> offer = new LinkedHashMap<>();

@@ -86,9 +86,11 @@ final class Bundles {
         this.history = history;
         this.gap = gap;
         transport.serve(
-                ERRAND, (_, errand) -> CompletableFuture.completedFuture(errand).thenComposeAsync(this::take, scheduler));
+                ERRAND,
+                (_, errand) -> CompletableFuture.completedFuture(errand).thenComposeAsync(this::take, scheduler));
         transport.serve(
-                BUNDLE, (_, bundle) -> CompletableFuture.completedFuture(bundle).thenComposeAsync(this::open, scheduler));
+                BUNDLE,
+                (_, bundle) -> CompletableFuture.completedFuture(bundle).thenComposeAsync(this::open, scheduler));
     }
 
     /** A voter takes no other calls out of a bundle. */
@@ -98,7 +100,8 @@ final class Bundles {
 
     private CompletableFuture<Fate> take(Errand errand) {
         Kind kind = new Kind(errand.voter(), errand.rpc(), errand.history());
-        Waiting call = new Waiting(errand, scheduler.nanoTime() + errand.timeoutMillis() * 1_000_000, new CompletableFuture<>());
+        Waiting call = new Waiting(
+                errand, scheduler.nanoTime() + errand.timeoutMillis() * 1_000_000, new CompletableFuture<>());
         boolean isFirst = !waiting.containsKey(kind);
         waiting.computeIfAbsent(kind, _ -> new ArrayList<>()).add(call);
         if (isFirst) {

@@ -165,7 +165,9 @@ final class LeaderSearch {
                     .count();
             known = new Choice(
                     state.version(),
-                    Delegates.inOrderFor(self.name(), Delegates.among(state).stream().map(NodeInfo::name).toList()),
+                    Delegates.inOrderFor(
+                            self.name(),
+                            Delegates.among(state).stream().map(NodeInfo::name).toList()),
                     coordinators > MembershipTimeouts.mostDirectCoordinators());
             choice = known;
         }
@@ -265,7 +267,8 @@ final class LeaderSearch {
     /** A bundle is answered whole, so none of its polls is held. They cost the leader little, so a node that waits its turn rests less. */
     private Duration restBesideDelegates(long askedNanos, long nowNanos) {
         Duration rest = waitsItsTurn() && writeLease.isHeld()
-                ? Comparators.max(pace().hold(), pace().restOf(self.name(), nowNanos).dividedBy(2))
+                ? Comparators.max(
+                        pace().hold(), pace().restOf(self.name(), nowNanos).dividedBy(2))
                 : pace().hold();
         return Comparators.max(Duration.ZERO, rest.minusNanos(nowNanos - askedNanos));
     }
@@ -398,7 +401,8 @@ final class LeaderSearch {
     private boolean isInAThrong() {
         boolean toldSo =
                 throngNanos.stream().anyMatch(nanos -> scheduler.nanoTime() - nanos < RefusedNodes.MEMORY.toNanos());
-        return (toldSo && !writeLease.isHeld()) || (unlisted.getAsInt() > MembershipTimeouts.CROWD && (leader.isEmpty() || isGuided()));
+        return (toldSo && !writeLease.isHeld())
+                || (unlisted.getAsInt() > MembershipTimeouts.CROWD && (leader.isEmpty() || isGuided()));
     }
 
     private boolean isGuided() {

@@ -131,8 +131,12 @@ public final class MetadataClient implements MetadataView {
         writeLease = new Lease(scheduler, otherClocks, MetadataView.describeLapse(self.name()));
         search = new LeaderSearch(
                 self.withIncarnation(Optional.empty()), transport, scheduler, voters, new Polled(), lease, writeLease);
-        toVoters = new WayToVoters(transport, scheduler, keeper::history, search::delegates, () -> search.pace()
-                .bundleGap());
+        toVoters = new WayToVoters(
+                transport,
+                scheduler,
+                keeper::history,
+                search::delegates,
+                () -> search.pace().bundleGap());
     }
 
     /**
@@ -478,7 +482,8 @@ public final class MetadataClient implements MetadataView {
         return done;
     }
 
-    private <Q, R> CompletableFuture<R> callLeader(Transport way, Rpc<Q, R> rpc, Q request, Duration timeout, Duration patience) {
+    private <Q, R> CompletableFuture<R> callLeader(
+            Transport way, Rpc<Q, R> rpc, Q request, Duration timeout, Duration patience) {
         CompletableFuture<R> reply = new CompletableFuture<>();
         Scheduler.Timer timer = scheduler.schedule(patience, () -> reply.completeExceptionally(noAnswer(patience)));
         reply.whenComplete((_, _) -> timer.cancel());

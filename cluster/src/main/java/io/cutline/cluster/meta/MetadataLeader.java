@@ -427,7 +427,10 @@ final class MetadataLeader {
                 return Optional.empty();
             }
             changes = plan(state, input.conditions());
-            planFromNanos = now + MembershipTimeouts.of(state).planningGap(scheduler.nanoTime() - now).toNanos();
+            planFromNanos = now
+                    + MembershipTimeouts.of(state)
+                            .planningGap(scheduler.nanoTime() - now)
+                            .toNanos();
             needsNoPlan = changes.isEmpty() ? Optional.of(input) : needsNoPlan;
         }
         changes = changes.isEmpty() ? guests.arrivals() : changes;

@@ -153,16 +153,18 @@ final class WayToVoters implements Transport {
             if (way == ways.size()) {
                 return direct.call(voter, rpc, request, time);
             }
-            var errand =
-                    new Bundles.Errand(voter, rpc.name(), sentInHistory, rpc.request().encode(request), time.toMillis());
-            return direct.call(ways.get(way), Bundles.ERRAND, errand, time)
-                    .handle((fate, failure) -> switch (failure == null ? fate : new Bundles.Unanswered(false)) {
-                        case Bundles.Answered(byte[] bytes) -> rpc.reply().decode(bytes);
-                        case Bundles.Refused(ErrorCode code, String message) -> throw code.error(message);
-                        case Bundles.Unanswered(boolean wasRefused) ->
-                            throw new NoReply(voter, "none came through node " + ways.get(way), wasRefused);
-                        case Bundles.Alike _ -> throw new IllegalStateException("a delegate gives whole replies");
-                    });
+            var errand = new Bundles.Errand(
+                    voter, rpc.name(), sentInHistory, rpc.request().encode(request), time.toMillis());
+            return direct.call(ways.get(way), Bundles.ERRAND, errand, time).handle((fate, failure) -> switch (failure
+                            == null
+                    ? fate
+                    : new Bundles.Unanswered(false)) {
+                case Bundles.Answered(byte[] bytes) -> rpc.reply().decode(bytes);
+                case Bundles.Refused(ErrorCode code, String message) -> throw code.error(message);
+                case Bundles.Unanswered(boolean wasRefused) ->
+                    throw new NoReply(voter, "none came through node " + ways.get(way), wasRefused);
+                case Bundles.Alike _ -> throw new IllegalStateException("a delegate gives whole replies");
+            });
         }
     }
 }

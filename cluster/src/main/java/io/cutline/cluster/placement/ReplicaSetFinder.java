@@ -52,7 +52,8 @@ final class ReplicaSetFinder {
                         .orElseThrow();
         ring.forEach(node -> seats.put(node, seats.size()));
         ring.forEach(node -> unusedByZone.merge(state.zoneOf(node), 1, Integer::sum));
-        ring.forEach(node -> unusedIn.computeIfAbsent(state.zoneOf(node), _ -> new LinkedHashSet<>()).add(node));
+        ring.forEach(node -> unusedIn.computeIfAbsent(state.zoneOf(node), _ -> new LinkedHashSet<>())
+                .add(node));
         state.dataGroups().filter(group -> group.planned().size() == width).forEach(this::note);
     }
 
@@ -145,8 +146,7 @@ final class ReplicaSetFinder {
                         set.stream()
                                 .flatMap(node -> fellows.getOrDefault(node, Set.of()).stream())
                                 .filter(isFree),
-                        unusedIn.values().stream()
-                                .flatMap(zone -> zone.stream().filter(isFree).findFirst().stream()))
+                        unusedIn.values().stream().flatMap(zone -> zone.stream().filter(isFree).findFirst().stream()))
                 .sorted(Comparator.comparing(seats::get));
     }
 

@@ -86,7 +86,8 @@ class DiscoveryRoundTest {
                 "",
                 0,
                 0,
-                0, Map.of());
+                0,
+                Map.of());
     }
 
     private static Hello member(String name, UUID cluster) {
@@ -103,6 +104,7 @@ class DiscoveryRoundTest {
                 "",
                 0,
                 0,
-                0, Map.of());
+                0,
+                Map.of());
     }
 }

@@ -75,6 +75,7 @@ class GreetingTurnsTest {
                 "",
                 newcomers,
                 0,
-                0, Map.of());
+                0,
+                Map.of());
     }
 }

@@ -78,6 +78,18 @@ class LevelFloorTest {
     private static Hello hello(String name, Optional<Roster> roster, int level, int newest) {
         UUID process = UUID.nameUUIDFromBytes(new byte[] {(byte) name.charAt(0)});
         return new Hello(
-                name, process, name + ":1", roster, false, Optional.empty(), List.of(), false, "", 0, level, newest, Map.of());
+                name,
+                process,
+                name + ":1",
+                roster,
+                false,
+                Optional.empty(),
+                List.of(),
+                false,
+                "",
+                0,
+                level,
+                newest,
+                Map.of());
     }
 }

@@ -89,7 +89,8 @@ class DelegatesSimulationTest {
             case 2 -> node.pause();
             case 3 -> network.isolate(name, world.nodes);
             case 4 -> network.block(name, world.any(world.nodes));
-            case 5 -> network.slowDown(name, Duration.ofMillis(world.sim.random().nextInt(1200)));
+            case 5 ->
+                network.slowDown(name, Duration.ofMillis(world.sim.random().nextInt(1200)));
             case 6 -> world.process(world.any(world.nodes.subList(3, NODES))).crash();
             case 7 -> node.clock().jump(Duration.ofMillis(world.sim.random().nextInt(30_000)));
             case 8 -> {
@@ -110,7 +111,9 @@ class DelegatesSimulationTest {
         world.sim.run(Duration.ofSeconds(3));
         List<String> rest = world.nodes.subList(1, NODES / 2);
         world.sim.network().isolate("n0", rest);
-        world.nodes.subList(NODES / 2, NODES).forEach(away -> world.sim.network().isolate(away, rest));
+        world.nodes
+                .subList(NODES / 2, NODES)
+                .forEach(away -> world.sim.network().isolate(away, rest));
         world.log.elect("n1", "n2");
     }
 
@@ -121,7 +124,9 @@ class DelegatesSimulationTest {
                 (world, node) -> world.process(node).pause(),
                 (world, node) -> world.sim.network().isolate(node, world.nodes),
                 (world, node) -> world.sim.network().isolate(node, VOTERS),
-                (world, node) -> world.sim.network().slowDown(node, Duration.ofMillis(world.sim.random().nextInt(3000))));
+                (world, node) -> world.sim
+                        .network()
+                        .slowDown(node, Duration.ofMillis(world.sim.random().nextInt(3000))));
         Seeds.run(5, 10, seed -> {
             DelegatesWorld world = few(seed, Bug.NONE);
             String delegate = world.delegatesOf("n5").stream()
@@ -170,7 +175,8 @@ class DelegatesSimulationTest {
         WireLevel.startProcessAt(8);
         try {
             DelegatesWorld world = new DelegatesWorld(1, 200, SMALL_WORKER, Bug.NONE, folder);
-            assertThat(world.sim.runUntil(() -> world.agreed().nodes().size() == 200, Duration.ofMinutes(1))).isTrue();
+            assertThat(world.sim.runUntil(() -> world.agreed().nodes().size() == 200, Duration.ofMinutes(1)))
+                    .isTrue();
             assertThat(world.sim.takeCallCounts()).doesNotContainKey(Bundles.ERRAND.name());
 
             WireLevel.ofProcess().raiseTo(WireLevel.NEWEST);
@@ -181,7 +187,8 @@ class DelegatesSimulationTest {
 
             Map<String, Long> calls = world.process("n0").callsByName();
             calls.replaceAll((name, count) -> count - before.getOrDefault(name, 0L));
-            long gaps = Duration.ofSeconds(10).dividedBy(MembershipTimeouts.of(world.agreed()).bundleGap());
+            long gaps = Duration.ofSeconds(10)
+                    .dividedBy(MembershipTimeouts.of(world.agreed()).bundleGap());
             assertThat(calls.get("meta.bundle")).isBetween(10L, 10 * (gaps + 1));
             assertThat(calls.get("meta.poll") - calls.get("made meta.poll"))
                     .as("the other voters' polls")

@@ -143,7 +143,9 @@ final class DelegatesWorld {
     }
 
     private void judge() {
-        versions.put(sim.nowNanos(), voters.stream().mapToLong(MetadataService::stateVersion).max().orElseThrow());
+        versions.put(
+                sim.nowNanos(),
+                voters.stream().mapToLong(MetadataService::stateVersion).max().orElseThrow());
         for (Run run : processes) {
             if (!excused.contains(run.node())) {
                 requireFresh(run, run.client().holdsLease(), Lease.LENGTH, spread);
@@ -165,10 +167,11 @@ final class DelegatesWorld {
     CompletableFuture<Void> changeAndSpread(String name) {
         MetadataClient client = client(name);
         boolean draining = agreed().nodes().get("n4").draining();
-        return client.submit(new Command.Drain("n4", !draining)).thenCompose(version -> CompletableFuture.allOf(
-                client.spreadToLeased(version).thenRun(() -> spread = Math.max(spread, version)),
-                client.spreadToWriters(version, Optional.empty(), WRITE_LEASE)
-                        .thenRun(() -> spreadToWriters = Math.max(spreadToWriters, version))));
+        return client.submit(new Command.Drain("n4", !draining))
+                .thenCompose(version -> CompletableFuture.allOf(
+                        client.spreadToLeased(version).thenRun(() -> spread = Math.max(spread, version)),
+                        client.spreadToWriters(version, Optional.empty(), WRITE_LEASE)
+                                .thenRun(() -> spreadToWriters = Math.max(spreadToWriters, version))));
     }
 
     void heal() {
@@ -216,15 +219,14 @@ final class DelegatesWorld {
             }
             Duration patience = bug == Bug.ANSWERS_FROM_MEMORY ? timeout.dividedBy(3) : timeout;
             return (CompletableFuture<R>) sound.call(node, Bundles.BUNDLE, bundle, patience)
-                    .handle((fates, failure) ->
-                            new Bundles.Fates(spoil(Optional.ofNullable(fates), bundle.requests().size())));
+                    .handle((fates, failure) -> new Bundles.Fates(
+                            spoil(Optional.ofNullable(fates), bundle.requests().size())));
         }
 
         private List<Bundles.Fate> spoil(Optional<Bundles.Fates> fates, int count) {
             if (fates.isEmpty()) {
                 return Collections.nCopies(
-                        count,
-                        last.filter(_ -> bug == Bug.ANSWERS_FROM_MEMORY).orElse(new Bundles.Unanswered(false)));
+                        count, last.filter(_ -> bug == Bug.ANSWERS_FROM_MEMORY).orElse(new Bundles.Unanswered(false)));
             }
             List<Bundles.Fate> whole = IntStream.range(0, count)
                     .mapToObj(place -> Bundles.whole(fates.get().inOrder(), place))

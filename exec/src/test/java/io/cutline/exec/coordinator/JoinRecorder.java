@@ -89,8 +89,10 @@ final class JoinRecorder {
         Path folder = Files.createTempDirectory("joins");
         JoinRecorder recorder = new JoinRecorder(folder);
         recorder.load();
-        System.out.println("# kind, the coordinator's own microseconds; then for each scan: index, whether it waits for those before,");
-        System.out.println("# pages, a request's bytes, all replies' bytes from workers, from inner relays and to the coordinator,");
+        System.out.println(
+                "# kind, the coordinator's own microseconds; then for each scan: index, whether it waits for those before,");
+        System.out.println(
+                "# pages, a request's bytes, all replies' bytes from workers, from inner relays and to the coordinator,");
         System.out.println("# and the median worker's microseconds");
         IntStream.range(0, Integer.parseInt(arguments[0])).forEach(_ -> recorder.record());
         IntStream.range(0, Integer.parseInt(arguments[1])).forEach(_ -> System.out.println(recorder.record()));
@@ -114,8 +116,11 @@ final class JoinRecorder {
                         "cat" + random.nextInt(50),
                         random.nextLong(2),
                         "w" + random.nextInt(2000)));
-        index("buyers", BUYERS, List.of("#buyer", "region", "tier"), buyer -> List.of(
-                buyer, "region" + random.nextInt(8), "t" + random.nextInt(3)));
+        index(
+                "buyers",
+                BUYERS,
+                List.of("#buyer", "region", "tier"),
+                buyer -> List.of(buyer, "region" + random.nextInt(8), "t" + random.nextInt(3)));
         index(
                 "orders",
                 ORDERS,
@@ -220,7 +225,10 @@ final class JoinRecorder {
             case "search" ->
                 totals(join(
                         scan("orders", List.of(new Condition("status", Op.NE, "s3")), "domain", "amount"),
-                        scan("suppliers", List.of(new Condition("word", Op.EQ, "w" + random.nextInt(2000))), "domain")));
+                        scan(
+                                "suppliers",
+                                List.of(new Condition("word", Op.EQ, "w" + random.nextInt(2000))),
+                                "domain")));
             case "threeway" ->
                 totals(
                         join(
@@ -248,7 +256,8 @@ final class JoinRecorder {
     }
 
     private Plan scan(String index, List<Condition> conditions, String... output) {
-        List<String> names = Stream.concat(Stream.of(output), conditions.stream().map(Condition::field))
+        List<String> names = Stream.concat(
+                        Stream.of(output), conditions.stream().map(Condition::field))
                 .distinct()
                 .toList();
         Map<String, Column> known = new HashMap<>(Map.of("_id", Column.ID));
@@ -256,7 +265,9 @@ final class JoinRecorder {
         Expr filter = Exprs.and(conditions.stream()
                 .map(each -> Exprs.compare(
                         each.op(),
-                        new Expr.Ref(names.indexOf(each.field()), known.get(each.field()).type()),
+                        new Expr.Ref(
+                                names.indexOf(each.field()),
+                                known.get(each.field()).type()),
                         new Expr.Literal(known.get(each.field()).type(), each.value())))
                 .toList());
         return new Plan.Scan(
@@ -299,7 +310,8 @@ final class JoinRecorder {
         scan.beganNanos = Math.min(scan.beganNanos, call.sentNanos());
         scan.endedNanos = System.nanoTime();
         scan.requestBytes = Math.max(
-                scan.requestBytes, request.fragment().map(packed -> packed.size()).orElse(0));
+                scan.requestBytes,
+                request.fragment().map(packed -> packed.size()).orElse(0));
         if (!relayed && call.reply() instanceof ScanReply.Page page) {
             scan.workersCalls++;
             scan.workersBytes += call.replyBytes();

@@ -172,15 +172,15 @@ final class Figures {
     @Override
     public String toString() {
         return String.join(
-                "\n  ",
-                "%s, %.0f s".formatted(phase, seconds),
-                "joins " + joins,
-                "light " + lightJoins,
-                "bulks " + bulks,
-                "cut age p50 %.0f p99 %.0f max %.0f ms"
-                        .formatted(cutAgeMillis(0.5), cutAgeMillis(0.99), cutAgeMillis(1)),
-                machines(),
-                "calls: " + calls())
- + times.lines().map(line -> "\n  " + line).collect(Collectors.joining());
+                        "\n  ",
+                        "%s, %.0f s".formatted(phase, seconds),
+                        "joins " + joins,
+                        "light " + lightJoins,
+                        "bulks " + bulks,
+                        "cut age p50 %.0f p99 %.0f max %.0f ms"
+                                .formatted(cutAgeMillis(0.5), cutAgeMillis(0.99), cutAgeMillis(1)),
+                        machines(),
+                        "calls: " + calls())
+                + times.lines().map(line -> "\n  " + line).collect(Collectors.joining());
     }
 }

@@ -58,7 +58,8 @@ final class JoinTimes {
         sheet.totalNanos = totalNanos;
         sheet.nanos.put(
                 Part.COORDINATOR,
-                totalNanos - sheet.nanos.values().stream().mapToLong(each -> each).sum());
+                totalNanos
+                        - sheet.nanos.values().stream().mapToLong(each -> each).sum());
         sheets.add(sheet);
     }
 

@@ -52,7 +52,13 @@ final class ModelScans {
     private final ExchangeManager exchanges;
     private final Memory memory = Memory.ofNode(Long.MAX_VALUE);
 
-    ModelScans(SmallMachine machine, Transport wire, PeerHealth health, MetadataView catalog, ModelGroups groups, Branching branching) {
+    ModelScans(
+            SmallMachine machine,
+            Transport wire,
+            PeerHealth health,
+            MetadataView catalog,
+            ModelGroups groups,
+            Branching branching) {
         this.machine = machine;
         this.catalog = catalog;
         this.groups = groups;
@@ -109,7 +115,14 @@ final class ModelScans {
                 (long) (weight * MEAN_SCAN_NANOS),
                 new byte[(int) (weight * MEAN_KEY_BYTES)]);
         UUID id = new UUID(random.nextLong(), random.nextLong());
-        return scan(id, index, 0, index.settings().shards(), cut, fragment, index.name().hashCode());
+        return scan(
+                id,
+                index,
+                0,
+                index.settings().shards(),
+                cut,
+                fragment,
+                index.name().hashCode());
     }
 
     /** The same, of the shards from one up to another. */

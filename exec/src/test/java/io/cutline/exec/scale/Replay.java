@@ -80,7 +80,14 @@ final class Replay {
                 new byte[scan.requestBytes() / scan.pages()]);
         int first = scan.isSample() ? sim.random().nextInt(index.settings().shards()) : 0;
         return node.scans
-                .scan(id, index, first, first + shards, cut, fragment, index.name().hashCode())
+                .scan(
+                        id,
+                        index,
+                        first,
+                        first + shards,
+                        cut,
+                        fragment,
+                        index.name().hashCode())
                 .whenComplete((_, _) -> {
                     traces.remove(id);
                     ended.accept(trace);

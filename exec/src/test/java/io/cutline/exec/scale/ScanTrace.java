@@ -87,8 +87,7 @@ final class ScanTrace {
             next = call.toRelay ? lastOf(call.to, next) : Optional.empty();
             nanos.merge(Part.RESENDING, call.sentNanos - sinceNanos, Long::sum);
             nanos.merge(Part.SENDING, call.leftNanos - call.sentNanos, Long::sum);
-            nanos.merge(
-                    call.toRelay ? Part.TO_RELAYS : Part.TO_WORKERS, call.handledNanos - call.leftNanos, Long::sum);
+            nanos.merge(call.toRelay ? Part.TO_RELAYS : Part.TO_WORKERS, call.handledNanos - call.leftNanos, Long::sum);
             long belowNanos =
                     next.map(below -> below.receivedNanos - call.handledNanos).orElse(0L);
             nanos.merge(

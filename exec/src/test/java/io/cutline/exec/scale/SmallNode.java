@@ -40,7 +40,8 @@ final class SmallNode implements MetadataView {
     /** To decode a new state of the metadata, store it and act on it. */
     private static final long NANOS_PER_LISTED_NODE = 10_000;
 
-    private static final Rpc<Rpc.Empty, Rpc.Empty> RECENT = Rpc.of("recent", Rpc.Lane.QUERY, Rpc.Empty.class, Rpc.Empty.class);
+    private static final Rpc<Rpc.Empty, Rpc.Empty> RECENT =
+            Rpc.of("recent", Rpc.Lane.QUERY, Rpc.Empty.class, Rpc.Empty.class);
 
     final SmallMachine machine;
     final SimNode process;
@@ -61,7 +62,8 @@ final class SmallNode implements MetadataView {
                 cluster.discovers ? Optional.of(new Connections(machine)) : Optional.empty();
         Optional<Discovery> discovery = connections.map(transport -> discovery(cluster, self, transport));
         Transport plain = connections.isPresent() ? connections.get() : process;
-        Transport wire = cluster.replay.map(replay -> replay.around(plain, machine)).orElse(plain);
+        Transport wire =
+                cluster.replay.map(replay -> replay.around(plain, machine)).orElse(plain);
         PeerHealth health = new PeerHealth(wire, process);
         process.tellOfClosures(health::checkIfDead);
         Detours detours = new Detours(health.transport(), process, health, this::state);
@@ -132,7 +134,9 @@ final class SmallNode implements MetadataView {
             own.mayAskSeeds()
                     .thenAccept(may -> cluster.seeds().stream()
                             .filter(_ -> may)
-                            .forEach(seed -> connections.get().callAddress(seed, RECENT, Rpc.Empty.INSTANCE, Duration.ofSeconds(2))));
+                            .forEach(seed -> connections
+                                    .get()
+                                    .callAddress(seed, RECENT, Rpc.Empty.INSTANCE, Duration.ofSeconds(2))));
         });
     }
 

@@ -19,8 +19,8 @@ import org.apache.lucene.util.IOUtils;
  * of them from its input, since forming takes minutes. See harness/scripts/many-nodes/README.md.
  */
 final class StandIn {
-    private final Map<String, Integer> settings = new HashMap<>(Map.of(
-            "seed", 1, "nodes", 999, "coordinators", 58, "shards", 480, "cores", 1, "cold", 0, "progress", 0));
+    private final Map<String, Integer> settings = new HashMap<>(
+            Map.of("seed", 1, "nodes", 999, "coordinators", 58, "shards", 480, "cores", 1, "cold", 0, "progress", 0));
     private final List<RecordedJoin> recorded = new ArrayList<>();
     private final List<Figures> phases = new ArrayList<>();
     private final Path folder = Files.createTempDirectory("stand-in");

@@ -88,7 +88,11 @@ public final class Relays {
         carried.forEach(rpc -> rpcs.put(rpc.name(), rpc));
         carriage = new StreamingCall<>(
                 transport, scheduler, Rpc.of("relay.carry", Rpc.Lane.WRITE, Load.class, Receipt.class), this::pass);
-        scheduler.repeat(WATCH_EVERY, () -> grid().neighbours(transport.self()).stream().filter(this::mayRelay).forEach(health::keepInView));
+        scheduler.repeat(
+                WATCH_EVERY,
+                () -> grid().neighbours(transport.self()).stream()
+                        .filter(this::mayRelay)
+                        .forEach(health::keepInView));
         scheduler.repeat(REVIEW_EVERY, this::abandonBacklogged);
     }
 
