@@ -46,17 +46,21 @@ final class Bundles {
     @Since(9)
     sealed interface Fate {}
 
+    @Since(9)
     @Tag(0)
     record Answered(byte[] reply) implements Fate {}
 
+    @Since(9)
     @Tag(1)
     record Refused(ErrorCode code, String message) implements Fate {}
 
     /** As a {@link NoReply} from the voter. */
+    @Since(9)
     @Tag(2)
     record Unanswered(boolean wasRefused) implements Fate {}
 
     /** Only within {@link Fates}: a reply that begins as the {@link Answered} at that place does. So a new state is sent once. */
+    @Since(9)
     @Tag(3)
     record Alike(int place, int sharedBytes, byte[] rest) implements Fate {}
 
@@ -139,12 +143,10 @@ final class Bundles {
                 .orElseThrow();
         List<byte[]> requests =
                 calls.stream().map(call -> call.errand().request()).toList();
-        return transport
-                .call(
-                        kind.voter(),
-                        BUNDLE,
-                        new Bundle(kind.rpc(), kind.history(), requests, timeoutMillis),
-                        Duration.ofMillis(timeoutMillis))
+        Bundle bundle = new Bundle(kind.rpc(), kind.history(), requests, timeoutMillis);
+        // It throws at once on a node that has yet to hear that the upgrade is finished.
+        return CompletableFuture.completedFuture(bundle)
+                .thenCompose(_ -> transport.call(kind.voter(), BUNDLE, bundle, Duration.ofMillis(timeoutMillis)))
                 .whenCompleteAsync(
                         (fates, failure) -> {
                             for (int place = 0; place < calls.size(); place++) {

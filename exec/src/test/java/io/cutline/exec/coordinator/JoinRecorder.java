@@ -21,6 +21,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -324,10 +325,22 @@ final class JoinRecorder {
         }
     }
 
+    /** The best of three runs, since a collection or the compiler may come into any. */
     private String record() {
         String kind = List.copyOf(SHARES.keySet())
                 .get(draw(SHARES.values().stream().mapToDouble(share -> share).toArray()));
-        var query = cluster.query(plan(kind), cluster.cut());
+        Plan plan = plan(kind);
+        return Stream.generate(() -> run(kind, plan))
+                .limit(3)
+                .min(Comparator.comparingLong(Recording::ownNanos))
+                .orElseThrow()
+                .line();
+    }
+
+    private record Recording(long ownNanos, String line) {}
+
+    private Recording run(String kind, Plan plan) {
+        var query = cluster.query(plan, cluster.cut());
         long beganNanos = System.nanoTime();
         try (Execution execution = cluster.engine(COORDINATOR).start(query)) {
             while (execution.next().isPresent()) {}
@@ -336,7 +349,7 @@ final class JoinRecorder {
     }
 
     /** The coordinator's own time is that in which no scan was under way. */
-    private synchronized String describe(String kind, long beganNanos, long endedNanos) {
+    private synchronized Recording describe(String kind, long beganNanos, long endedNanos) {
         List<Scan> inOrder = new ArrayList<>(scans.values());
         scans.clear();
         inOrder.removeIf(scan -> scan.workersCalls == 0 || scan.beganNanos < beganNanos);
@@ -359,6 +372,7 @@ final class JoinRecorder {
                             Quantiles.median().compute(scan.cpuNanosByWorker.values()) / 1000));
             lastEndNanos = Math.max(lastEndNanos, scan.endedNanos);
         }
-        return kind + " " + (ownNanos + Math.max(0, endedNanos - lastEndNanos)) / 1000 + line;
+        ownNanos += Math.max(0, endedNanos - lastEndNanos);
+        return new Recording(ownNanos, kind + " " + ownNanos / 1000 + line);
     }
 }

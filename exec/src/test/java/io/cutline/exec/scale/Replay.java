@@ -7,6 +7,7 @@ import io.cutline.exec.exchange.Relay;
 import io.cutline.exec.task.ScanRequest;
 import io.cutline.metadata.ClusterState;
 import io.cutline.metadata.IndexInfo;
+import io.cutline.metadata.NodeHash;
 import io.cutline.simulation.Simulation;
 import java.time.Duration;
 import java.util.HashMap;
@@ -78,7 +79,7 @@ final class Replay {
                 sim.random().nextInt(ModelScans.SHARDS_PER_ROW),
                 work(scan.workerMicros()).toNanos() / scan.pages(),
                 new byte[scan.requestBytes() / scan.pages()]);
-        int first = scan.isSample() ? sim.random().nextInt(index.settings().shards()) : 0;
+        int first = scan.isSample() ? NodeHash.of(node.machine.name, index.settings().shards()) : 0;
         return node.scans
                 .scan(
                         id,
