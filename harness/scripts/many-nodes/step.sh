@@ -12,7 +12,7 @@
 #   window FROM TO on a server that is `watched`: as collect, and what it did between those times, for where.py
 #   restart N      on the N-th server: stops its node in good order, and starts that of this build
 #   stop           on a server: ends its node
-#   rehearse       all of those on one machine, and the report. The hosts are loopback addresses, and cores_each must be set
+#   rehearse       all of those on one machine, and the report. The hosts are loopback addresses
 #
 # Or, for data that one client could neither load nor check, the whole of a run without faults (full-size.sh):
 #
@@ -30,7 +30,7 @@ coordinators=0       # clients connect to so many servers, those after the seeds
 fronts=()            # or to these
 empty=0              # the first so many servers hold no data
 head_start=0         # seconds that the seeds get to start and compile, before the other servers call on them
-starts_per_second=20 # of those others
+starts_per_second=20 # of those others, or 0 if they all start together
 load_options=()      # for `bench --load-only`, such as --groups
 bench_options=()     # for the run, such as --join-rate
 checks=(--check-writes --check-all --check-seconds 10)
@@ -42,7 +42,7 @@ zone_victims=10
 looks=()             # seconds into the run at which each server saves its metrics. A look shows in the p99, so have them in the warm-up
 watched=             # if set, servers record their threads, disks, links, pauses and queries. Too dear for machines of one core
 timelines=400        # the most queries of one server that a window keeps
-cores_each=0         # in a rehearsal, each server gets so many cores, from this one on, and the client gets the rest
+cores_each=0         # in a rehearsal, each server gets so many cores, from this one on, and the client the rest. With 0 they share all
 first_core=0
 transport_port=9440 http_port=9240 sql_port=5440
 cutline=$(cd "$(dirname "$0")/../../.." && pwd)/bin/cutline
@@ -175,7 +175,12 @@ found() {
     sleep 1
   done
   note "founded"
-  until curl -s -m 20 "$health" | grep -Eq "\"number_of_nodes\" *: *$count\b"; do sleep 1; done
+  # While hundreds join, some are listed as down for a moment. An index that was placed then would have to move.
+  local needed=$((count > 100 ? 8 : 1)) in_a_row=0
+  while ((in_a_row < needed)); do
+    sleep 1
+    if curl -s -m 20 "$health" | grep -Eq "\"number_of_nodes\" *: *$count\b"; then in_a_row=$((in_a_row + 1)); else in_a_row=0; fi
+  done
   note "joined"
   # shellcheck disable=SC2046  # Its lines are to become one.
   note "connecting to a server takes, in seconds:" $(for host in "${fronts[@]:0:8}"; do
@@ -191,7 +196,7 @@ load() {
 
 start() {
   echo "${hosts[$1]}" > "$work/name"
-  if (($1 >= seeds)); then sleep $((head_start + $1 / starts_per_second)); fi
+  if (($1 >= seeds)); then sleep $((head_start + (starts_per_second > 0 ? $1 / starts_per_second : 0))); fi
   start_node "$1"
   sample_cpu >> "$work/cpu" 2> /dev/null &
   if [ -n "$watched" ]; then python3 "$(dirname "$0")/machine.py" "$work/pid" >> "$work/machine" 2>&1 < /dev/null & fi
@@ -232,8 +237,10 @@ timed_run() {
 # as_server N COMMAND...: in a rehearsal, on that server's cores and in its folders. It needs a process of its own.
 as_server() {
   local first=$((first_core + $1 * cores_each))
-  taskset -pc "$first-$((first + cores_each - 1))" "$BASHPID" > /dev/null
-  cpus=$(seq -s ' ' -f cpu%.0f "$first" $((first + cores_each - 1)))
+  if ((cores_each > 0)); then
+    taskset -pc "$first-$((first + cores_each - 1))" "$BASHPID" > /dev/null
+    cpus=$(seq -s ' ' -f cpu%.0f "$first" $((first + cores_each - 1)))
+  fi
   bind=${hosts[$1]} work+=/$1 results+=/$1
   mkdir -p "$work" "$results"
   "${@:2}"
@@ -252,7 +259,7 @@ on_each_server() {
 rehearse() {
   trap 'on_each_server stop_node; wait' EXIT
   on_each_server start
-  taskset -pc "$((first_core + count * cores_each))-$((first_core + $(nproc) - 1))" $$ > /dev/null
+  if ((cores_each > 0)); then taskset -pc "$((first_core + count * cores_each))-$((first_core + $(nproc) - 1))" $$ > /dev/null; fi
   load
   local time=$((EPOCHSECONDS + 12))
   on_each_server suffer_faults "$time"

@@ -133,7 +133,7 @@ final class Bundles {
                 .map(some -> send(kind, some))
                 .toArray(CompletableFuture<?>[]::new));
         scheduler.schedule(gap.get().multipliedBy(MOST_GAPS), () -> answered.complete(null));
-        scheduler.schedule(gap.get(), () -> answered.thenRunAsync(() -> dispatch(kind), scheduler));
+        scheduler.schedule(gap.get(), () -> answered.whenCompleteAsync((_, _) -> dispatch(kind), scheduler));
     }
 
     private CompletableFuture<?> send(Kind kind, List<Waiting> calls) {

@@ -52,6 +52,19 @@ class BundlesTest {
     }
 
     @Test
+    void aDelegateGoesOnAfterABundleHasFailed() {
+        sim.network().block("delegate", "voter");
+        way(sim.start("early"), 0).call("voter", ASK, "", Duration.ofSeconds(1));
+        sim.run(TIMEOUT);
+        sim.network().heal();
+
+        way(sim.start("late"), 0).call("voter", ASK, "", TIMEOUT);
+        sim.run(TIMEOUT);
+
+        assertThat(voter.callsByName()).containsEntry("meta.bundle", 1L);
+    }
+
+    @Test
     void aVoterTakesNoCallFromAnotherHistory() {
         CompletableFuture<String> answer = way(sim.start("stranger"), 7).call("voter", ASK, "", TIMEOUT);
         sim.run(TIMEOUT);

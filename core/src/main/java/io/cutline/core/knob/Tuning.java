@@ -14,6 +14,7 @@ public final class Tuning {
 
     private static volatile Tuning inForce = Optional.ofNullable(Long.getLong("tests.knob_seed"))
             .map(Tuning::seeded)
+            .or(() -> Optional.ofNullable(System.getProperty("tests.knob")).map(Tuning::ofOne))
             .orElse(USUAL);
 
     private final ToIntFunction<Knob> values;
@@ -33,6 +34,12 @@ public final class Tuning {
     /** @param values by name. Other knobs stand as usual */
     public static Tuning of(Map<String, Integer> values, Predicate<Chance> forced) {
         return new Tuning(knob -> values.getOrDefault(knob.name(), knob.usual()), forced);
+    }
+
+    /** @param setting as {@code name=value} */
+    private static Tuning ofOne(String setting) {
+        String[] parts = setting.split("=", 2);
+        return of(Map.of(parts[0], Integer.parseInt(parts[1])), _ -> false);
     }
 
     /** Leaves a quarter of the knobs and chances alone, since one rare path can hide another. */

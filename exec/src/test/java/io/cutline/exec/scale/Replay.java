@@ -34,7 +34,7 @@ final class Replay {
     private final List<RecordedJoin> joins;
     private final IntSupplier workPercent;
     private final Map<UUID, ScanTrace> traces = new HashMap<>();
-    private final Map<Object, Traced> byRequest = new IdentityHashMap<>();
+    private final IdentityHashMap<Object, Traced> byRequest = new IdentityHashMap<>();
 
     /** @param workPercent what computing costs a small machine, of what it cost where it was recorded */
     Replay(Simulation sim, List<RecordedJoin> joins, IntSupplier workPercent) {
