@@ -79,7 +79,9 @@ final class Replay {
                 sim.random().nextInt(ModelScans.SHARDS_PER_ROW),
                 work(scan.workerMicros()).toNanos() / scan.pages(),
                 new byte[scan.requestBytes() / scan.pages()]);
-        int first = scan.isSample() ? NodeHash.of(node.machine.name, index.settings().shards()) : 0;
+        int first = scan.isSample()
+                ? NodeHash.of(node.machine.name, index.settings().shards())
+                : 0;
         return node.scans
                 .scan(
                         id,
