@@ -73,14 +73,16 @@ final class QueryRun implements Execution, OutputBuffer.Owner, IdleHolder {
         control = new QueryControl(
                 this::patienceMillis, QueryTimeline.ifWanted(coordinator.host().scheduler()::nanoTime));
         outputMemory = coordinator.accounts().get();
-        Spool spool = new Spool(
-                coordinator.spillFolder().forQuery(coordinator.settings().spill()));
-        output = new OutputBuffer(outputMemory, spool, this);
+        output = new OutputBuffer(outputMemory, newSpool(), this);
         this.query = query;
         this.place = place;
         this.planner = planner;
         this.reader = reader;
         attempt = new Attempt(Stats.NONE);
+    }
+
+    private Spool newSpool() {
+        return new Spool(coordinator.spillFolder().forQuery(coordinator.settings().spill()));
     }
 
     @Override
@@ -105,7 +107,7 @@ final class QueryRun implements Execution, OutputBuffer.Owner, IdleHolder {
         try {
             CompletableFuture<Void> turn = control.watch(place.queue());
             if (mayRunHere && turn.isDone()) {
-                waiting = new WaitingRows(coordinator.accounts().get());
+                waiting = new WaitingRows(coordinator.accounts().get(), this::newSpool, coordinator.host().scheduler()::nanoTime);
                 coordinator.cpu().run(task, this::run);
             } else {
                 turn.whenComplete((_, _) -> coordinator.cpu().start(task, this::run));
@@ -125,7 +127,7 @@ final class QueryRun implements Execution, OutputBuffer.Owner, IdleHolder {
             waiting = null;
             if (rows == null) {
                 end();
-            } else if (OutputBuffer.takesAtOnce(rows.batches().size(), rows.bytes())) {
+            } else if (rows.fitOutputAtOnce()) {
                 handOver(rows);
             } else {
                 coordinator.cpu().start(task, () -> orFail(() -> handOver(rows)));
@@ -141,7 +143,7 @@ final class QueryRun implements Execution, OutputBuffer.Owner, IdleHolder {
 
     private void handOver(WaitingRows rows) {
         try {
-            rows.batches().forEach(batch -> output.put(batch, () -> {}));
+            rows.forEach(batch -> output.put(batch, () -> {}));
         } finally {
             rows.release();
         }

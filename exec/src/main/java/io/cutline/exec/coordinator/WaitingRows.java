@@ -6,10 +6,20 @@ import io.cutline.core.memory.Memory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
-/** The rows of a query that runs on its reader's thread, which can take none until the run has ended. For that thread. */
+/**
+ * The rows of a query that runs on its reader's thread, which can take none until the run has ended. For that thread.
+ *
+ * <p>A run that is not brief after all starts over, unless that would repeat much work, such as a sort's. Then its rows may go to
+ * disk, and wait for as long again as the first one took.
+ */
 final class WaitingRows {
     private static final Knob MOST_BYTES = new Knob("waiting_rows.most_bytes", 4 << 20, 256);
+    private static final Knob MOST_REPEATED_MILLIS = new Knob("waiting_rows.most_repeated_millis", 200, 1);
     private static final long LONGEST_NANOS = Duration.ofMillis(200).toNanos();
 
     /** A run with a quarter of the rows or of the time is brief. */
@@ -25,11 +35,22 @@ final class WaitingRows {
     }
 
     private final List<Batch> batches = new ArrayList<>(2);
+    private final List<Spool.Block> spooled = new ArrayList<>();
     private final Memory memory;
+    private final Supplier<Spool> spools;
+    private final LongSupplier nanoTime;
+    private final long beganNanos;
+
+    /** Null until it is needed. */
+    private Spool spool;
+
     private long sinceNanos;
 
-    WaitingRows(Memory memory) {
+    WaitingRows(Memory memory, Supplier<Spool> spools, LongSupplier nanoTime) {
         this.memory = memory;
+        this.spools = spools;
+        this.nanoTime = nanoTime;
+        beganNanos = nanoTime.getAsLong();
     }
 
     static boolean isBrief(long bytes, long cpuNanos) {
@@ -37,30 +58,45 @@ final class WaitingRows {
     }
 
     void add(Batch rows, long bytes) {
-        if (memory.used() + bytes > MOST_BYTES.value() || !memory.tryKeep(memory.used() + bytes)) {
+        if (isEmpty()) {
+            sinceNanos = nanoTime.getAsLong();
+        }
+        if (spool == null && memory.used() + bytes <= MOST_BYTES.value() && memory.tryKeep(memory.used() + bytes)) {
+            batches.add(rows);
+            return;
+        } else if (TimeUnit.NANOSECONDS.toMillis(sinceNanos - beganNanos) <= MOST_REPEATED_MILLIS.value()) {
             throw new Outgrown();
+        } else if (spool == null) {
+            spool = spools.get();
+            spool.open(Long.MAX_VALUE);
         }
-        if (batches.isEmpty()) {
-            sinceNanos = System.nanoTime();
-        }
-        batches.add(rows);
+        spooled.addAll(spool.write(rows).orElseThrow(Outgrown::new));
+        checkpoint();
+    }
+
+    private boolean isEmpty() {
+        return batches.isEmpty() && spool == null;
     }
 
     void checkpoint() {
-        if (!batches.isEmpty() && System.nanoTime() - sinceNanos > LONGEST_NANOS) {
+        if (!isEmpty() && nanoTime.getAsLong() - sinceNanos > Math.max(LONGEST_NANOS, sinceNanos - beganNanos)) {
             throw new Outgrown();
         }
     }
 
-    List<Batch> batches() {
-        return batches;
+    boolean fitOutputAtOnce() {
+        return spool == null && OutputBuffer.takesAtOnce(batches.size(), memory.used());
     }
 
-    long bytes() {
-        return memory.used();
+    void forEach(Consumer<Batch> taker) {
+        batches.forEach(taker);
+        spooled.forEach(block -> taker.accept(block.read()));
     }
 
     void release() {
         memory.close();
+        if (spool != null) {
+            spool.close();
+        }
     }
 }
