@@ -26,7 +26,7 @@ set of constants choose a ruinous plan for another.
 **A fragment travels as a `Program`'s name and the run's constants and keys.** The name is the program's own encoding, a few hundred bytes. A short id would need a registry on each
 worker, a reply for "unknown", and a rule for restarts. With the encoding as its name, a worker that has forgotten a program decodes it again. Relays pass a call on unopened.
 
-**A brief statement runs on its connection's thread**, after eight brief runs. It still takes a core from the scheduler. If it turns out to have many rows, it starts over on a thread of its own.
+**A brief statement runs on its connection's thread**, after eight brief runs. It still takes a core from the scheduler. If it turns out to have many rows, it starts over on a thread of its own, unless its first row was long in coming: [that ran a sort twice](bugs/510-a-sort-ran-twice.md).
 
 **Readers and cursors are derived once for each cut**, in `CutReaders` and `StartCursors`. [Guests](guests.md) save the call for the small side.
 

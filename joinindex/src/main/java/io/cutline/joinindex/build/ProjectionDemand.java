@@ -24,6 +24,8 @@ import java.util.UUID;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -88,6 +90,13 @@ final class ProjectionDemand {
     private static final long FOLLOW_EVERY_NANOS = Duration.ofMillis(200).toNanos();
 
     private static final Duration LOOK_UP_EVERY = Duration.ofMillis(100);
+
+    /**
+     * For the work that scans force. On a scan's own thread it would keep a core from all other queries, and make that one query heavy
+     * for the rest of its life.
+     */
+    private static final Executor FORCED_WORK = Executors.newCachedThreadPool(
+            Thread.ofPlatform().name("projection-build").daemon().factory());
 
     final UUID index;
     final SharedField key;
@@ -334,37 +343,37 @@ final class ProjectionDemand {
     private void force(List<ShardReader> readers) {
         Map<LiveShard, Long> seqNos = new ConcurrentHashMap<>();
         readers.forEach(reader -> seqNos.put(((PartsReader) reader).source(), reader.seqNo()));
-        // Scans that wait for a build give up their cores, or they would stop every other query on the node.
-        CpuScheduler.lock(working);
-        try {
-            // It holds a lock that other scans take, so it must keep its core.
-            CpuScheduler.keepingCore(() -> Effort.unstoppable(() -> alone(() -> {
-                if (!keeper.isResting()) {
-                    workForScans(shard -> seqNos.computeIfAbsent(shard, Projection::laggingSeqNo));
-                }
-                if (isOneIn(SCANS_PER_MERGE)) {
-                    keeper.attempt(ProjectionMaintainer.Step.TIDY, () -> keeper.mergeAtRandom(readers));
-                }
-            })));
-        } finally {
-            working.unlock();
+        Runnable steps = () -> alone(() -> {
+            if (!keeper.isResting()) {
+                List<LiveShard> shards = workshop.shardsOf(index, key);
+                boolean builds = keeper.lacksRows(shards);
+                int threads = builds ? Math.clamp(Workshop.rowsOf(shards) / ROWS_PER_SCAN, 1, MOST_THREADS) : 1;
+                work(builds, shard -> seqNos.computeIfAbsent(shard, Projection::laggingSeqNo), threads);
+            }
+            if (isOneIn(SCANS_PER_MERGE)) {
+                keeper.attempt(ProjectionMaintainer.Step.TIDY, () -> keeper.mergeAtRandom(readers));
+            }
+        });
+        if (!runIfBrief(steps)) {
+            CpuScheduler.await(CompletableFuture.runAsync(steps, FORCED_WORK));
         }
     }
 
-    /**
-     * Every scan by this key stands still meanwhile, so a long build has several threads. They are its own: on the scan's, it would
-     * keep a core from all other queries, and make that one query heavy for the rest of its life.
-     */
-    private void workForScans(ToLongFunction<LiveShard> start) {
-        List<LiveShard> shards = workshop.shardsOf(index, key);
-        boolean builds = keeper.lacksRows(shards);
-        int threads = Math.clamp(Workshop.rowsOf(shards) / ROWS_PER_SCAN, 1, MOST_THREADS);
-        if (builds && threads > 1) {
-            CpuScheduler.await(CompletableFuture.runAsync(
-                    () -> work(true, start, threads),
-                    Thread.ofPlatform().name("projection-build").daemon()::start));
-        } else {
-            work(builds, start, 1);
+    private boolean runIfBrief(Runnable steps) {
+        if (!working.tryLock()) {
+            return false;
+        }
+        try {
+            // It holds a lock that other scans take, so it must keep its core.
+            return CpuScheduler.keepingCore(() -> {
+                boolean brief = keeper.isResting() || !(keeper.lacksRows(workshop.shardsOf(index, key)) || keeper.isUntidy());
+                if (brief) {
+                    Effort.unstoppable(steps);
+                }
+                return brief;
+            });
+        } finally {
+            working.unlock();
         }
     }
 

@@ -5,10 +5,9 @@ import io.cutline.shard.join.NoRoomException;
 import io.cutline.shard.memory.HugePages;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
@@ -18,26 +17,21 @@ import java.util.concurrent.atomic.AtomicInteger;
  */
 final class NativeMemory implements AutoCloseable {
     private static final int LINE_BYTES = 64;
+    private static final int LEAST_ARENA_BYTES = 4096;
 
     /** Pieces lie side by side in a stretch of addresses that is this many times what has been taken. It costs only what is used. */
     private static final int STRETCH_FACTOR = 8;
 
     private static final long MOST_SPARE_BYTES = 256 << 20;
 
-    private static final int MOST_AWAITING_CLOSE = 16;
-
     /**
      * Closing an arena waits until every running thread has been interrupted, which on full cores takes longer than filling a small
-     * one. So those are closed aside, and a few of them outlive their charge.
+     * one. So those are closed aside, and so many bytes may outlive their charge.
      */
-    private static final Executor CLOSER = new ThreadPoolExecutor(
-            1,
-            1,
-            0,
-            TimeUnit.SECONDS,
-            new ArrayBlockingQueue<>(MOST_AWAITING_CLOSE),
-            Thread.ofPlatform().name("arena-closer").daemon().factory(),
-            new ThreadPoolExecutor.CallerRunsPolicy());
+    private static final Semaphore BYTES_CLOSED_ASIDE = new Semaphore(32 << 20);
+
+    private static final Executor CLOSER = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("arena-closer").daemon().factory());
 
     private final ChildPool pool;
     private final long expectedBytes;
@@ -106,11 +100,21 @@ final class NativeMemory implements AutoCloseable {
     }
 
     private synchronized void free() {
-        if (arena != null && bytes < HugePages.PAGE_BYTES) {
-            CLOSER.execute(arena::close);
-        } else if (arena != null) {
-            arena.close();
+        if (arena != null) {
+            close(arena, bytes);
         }
         pool.release(bytes);
+    }
+
+    private static void close(Arena arena, long bytes) {
+        int weight = Math.clamp(bytes, LEAST_ARENA_BYTES, Integer.MAX_VALUE);
+        if (bytes < HugePages.PAGE_BYTES && BYTES_CLOSED_ASIDE.tryAcquire(weight)) {
+            CLOSER.execute(() -> {
+                arena.close();
+                BYTES_CLOSED_ASIDE.release(weight);
+            });
+        } else {
+            arena.close();
+        }
     }
 }
