@@ -82,7 +82,8 @@ final class QueryRun implements Execution, OutputBuffer.Owner, IdleHolder {
     }
 
     private Spool newSpool() {
-        return new Spool(coordinator.spillFolder().forQuery(coordinator.settings().spill()));
+        return new Spool(
+                coordinator.spillFolder().forQuery(coordinator.settings().spill()));
     }
 
     @Override
@@ -107,7 +108,10 @@ final class QueryRun implements Execution, OutputBuffer.Owner, IdleHolder {
         try {
             CompletableFuture<Void> turn = control.watch(place.queue());
             if (mayRunHere && turn.isDone()) {
-                waiting = new WaitingRows(coordinator.accounts().get(), this::newSpool, coordinator.host().scheduler()::nanoTime);
+                waiting = new WaitingRows(
+                        coordinator.accounts().get(),
+                        this::newSpool,
+                        coordinator.host().scheduler()::nanoTime);
                 coordinator.cpu().run(task, this::run);
             } else {
                 turn.whenComplete((_, _) -> coordinator.cpu().start(task, this::run));

@@ -228,8 +228,15 @@ class PreparedPlansTest {
                 senders.add(Thread.currentThread());
             }
         });
-        try (var _ = Tuning.apply(
-                Tuning.of(Map.of("run_history.brief_runs", 0, "waiting_rows.most_bytes", 1 << 20, "waiting_rows.most_repeated_millis", Integer.MAX_VALUE), _ -> false))) {
+        try (var _ = Tuning.apply(Tuning.of(
+                Map.of(
+                        "run_history.brief_runs",
+                        0,
+                        "waiting_rows.most_bytes",
+                        1 << 20,
+                        "waiting_rows.most_repeated_millis",
+                        Integer.MAX_VALUE),
+                _ -> false))) {
             for (long rows : List.of(5L, 5_000L, 60_000L)) {
                 senders.clear();
                 try (Execution execution = cluster.engine("n3").start(query(plan, rows))) {

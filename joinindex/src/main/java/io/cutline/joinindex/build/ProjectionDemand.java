@@ -366,7 +366,8 @@ final class ProjectionDemand {
         try {
             // It holds a lock that other scans take, so it must keep its core.
             return CpuScheduler.keepingCore(() -> {
-                boolean brief = keeper.isResting() || !(keeper.lacksRows(workshop.shardsOf(index, key)) || keeper.isUntidy());
+                boolean brief =
+                        keeper.isResting() || !(keeper.lacksRows(workshop.shardsOf(index, key)) || keeper.isUntidy());
                 if (brief) {
                     Effort.unstoppable(steps);
                 }
