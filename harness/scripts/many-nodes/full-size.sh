@@ -63,17 +63,30 @@ sample_projections() {
   done
 }
 
-serve() {
-  local host=${hosts[$1]} pid
+start_sampled() {
   publish_folder
   start "$1"
   sample_space >> "$results/space" 2> /dev/null &
   if [ -n "$watched" ]; then sample_projections >> "$work/projections" 2> /dev/null & fi
+}
+
+serve() {
+  start_sampled "$1"
   await "$client" created "$work/records"
-  CUTLINE_TOOL_OPTS="-Xmx1g -XX:+UseParallelGC" tool fill --node "$host" --http "localhost:$http_port" \
+  CUTLINE_TOOL_OPTS="-Xmx1g -XX:+UseParallelGC" tool fill --node "${hosts[$1]}" --http "localhost:$http_port" \
     --sql "localhost:$sql_port" > "$results/fill" 2>&1 || true
   publish filled "$results" fill
+  answer_part "$1"
+}
 
+# An empty machine in a lost one's place gets its shards from the others, and must not load them again.
+replace() {
+  start_sampled "$1"
+  answer_part "$1"
+}
+
+answer_part() {
+  local pid
   await "$client" "part-$1" "$work/records"
   pid=$(< "$work/pid")
   rm "$work/pid"

@@ -17,6 +17,7 @@
 # Or, for data that one client could neither load nor check, the whole of a run without faults (full-size.sh):
 #
 #   serve N        on the N-th server: starts its node, loads its shards, and at the end checks a part of the answers
+#   replace N      likewise on an empty machine that takes the N-th's place after the load
 #   drive [STAGE]  on the client: all the stages, or those that are named
 #
 # SETTINGS is a shell file, the same on all machines. It must set the first three of these, and may set the rest.
@@ -280,6 +281,7 @@ case $1 in
   stop) stop_node ;;
   rehearse) rehearse ;;
   serve) serve "$2" ;;
+  replace) replace "$2" ;;
   drive) drive "${@:2}" ;;
   *) exec sed -n '2,/^set /s/^# \?//p' "$0" ;;
 esac
