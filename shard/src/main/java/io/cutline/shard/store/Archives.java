@@ -215,7 +215,7 @@ final class Archives implements Closeable {
         List<MergePlan.Size> sizes = new ArrayList<>();
         for (Archive each : settled) {
             sizes.add(new MergePlan.Size(
-                    each.rows(), each.rowsSeenAt(keeper), elementsOf(each), each.bufferBytes(), false));
+                    each.rows(), each.rowsSeenAt(keeper), 0, elementsOf(each), each.bufferBytes(), false));
         }
         Optional<List<Archive>> due = MergePlan.choose(sizes, 0)
                 .map(run -> settled.subList(run.from(), run.to()))

@@ -1,5 +1,6 @@
 package io.cutline.shard.store;
 
+import io.cutline.core.knob.Knob;
 import java.util.List;
 import java.util.Optional;
 
@@ -29,11 +30,27 @@ final class MergePlan {
     private static final int GARBAGE_PERCENT_SPREAD = 13;
 
     /**
+     * A rewrite copies three rows for each that it drops at a quarter of garbage, and one at a half. So a segment may gather this much more
+     * if that takes only minutes. See journal/write-amplification.md.
+     */
+    private static final int FURTHER_GARBAGE_PERCENT = 25;
+
+    /** It does if one entry in so many has ended and is not garbage yet, which a row is after most of a minute. */
+    private static final Knob ENTRIES_PER_ENDING = new Knob("merges.entries_per_ending", 50, 1);
+
+    /**
      * @param needed the entries that a merge would keep
+     * @param ending those of them that it is worth waiting for, since they will soon be garbage
      * @param elements of its largest nested table
      * @param bufferBytes what it takes to read the segment
      */
-    record Size(int entries, int needed, long elements, int bufferBytes, boolean merging) {}
+    record Size(int entries, int needed, int ending, long elements, int bufferBytes, boolean merging) {
+        boolean isWorthRewriting(int garbagePercent) {
+            boolean wearsFast = (long) ending * ENTRIES_PER_ENDING.value() >= entries;
+            long percent = garbagePercent + (wearsFast ? FURTHER_GARBAGE_PERCENT : 0);
+            return 100L * (entries - needed) > percent * entries;
+        }
+    }
 
     /** The segments from {@code from} up to {@code to}. */
     record Run(int from, int to) {}
@@ -84,7 +101,7 @@ final class MergePlan {
             if (!waits && to - from >= MIN_SEGMENTS && newer >= oldest.needed()) {
                 return Optional.of(new Run(from, to));
             }
-            if (100L * (oldest.entries() - oldest.needed()) > (long) garbagePercent * oldest.entries()) {
+            if (oldest.isWorthRewriting(garbagePercent)) {
                 return Optional.of(new Run(from, from + 1));
             }
         }

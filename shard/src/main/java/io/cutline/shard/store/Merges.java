@@ -42,6 +42,9 @@ final class Merges extends FilterMergePolicy {
     /** A conversion can wait, so it leaves this much of the disk to the logs. */
     private static final long SPARE_DISK_BYTES = 64 << 20;
 
+    /** With less than this free, garbage does not wait for more. */
+    private static final long ROOMY_DISK_BYTES = 1 << 30;
+
     /** For so long after a flush of so many rows, a shard is taken to be loading. */
     private static final Duration LOADING = Duration.ofSeconds(30);
 
@@ -50,10 +53,11 @@ final class Merges extends FilterMergePolicy {
 
     /**
      * @param needed the entries to keep
+     * @param ending how many of those are rows that have been superseded
      * @param archiver saves those of the others that pins see
      */
     record Served(
-            FixedBitSet needed, long elements, int bufferBytes, boolean isOlder, IOConsumer<CodecReader> archiver) {}
+            FixedBitSet needed, int ending, long elements, int bufferBytes, boolean isOlder, IOConsumer<CodecReader> archiver) {}
 
     /** By name. */
     private volatile Map<String, Served> served = Map.of();
@@ -110,6 +114,7 @@ final class Merges extends FilterMergePolicy {
         Map<String, Served> known = served;
         List<SegmentCommitInfo> segments = infos.asList();
         List<MergePlan.Size> sizes = new ArrayList<>();
+        boolean canWait = freeDiskBytes.getAsLong() >= ROOMY_DISK_BYTES;
         for (SegmentCommitInfo segment : segments) {
             // A segment that readers have yet to see is left alone.
             Served kept = known.get(segment.info.name);
@@ -119,9 +124,9 @@ final class Merges extends FilterMergePolicy {
             int entries = segment.info.maxDoc();
             sizes.add(
                     busy
-                            ? new MergePlan.Size(entries, 0, 0, 0, true)
+                            ? new MergePlan.Size(entries, 0, 0, 0, 0, true)
                             : new MergePlan.Size(
-                                    entries, kept.needed().cardinality(), kept.elements(), kept.bufferBytes(), false));
+                                    entries, kept.needed().cardinality(), canWait ? kept.ending() : 0, kept.elements(), kept.bufferBytes(), false));
         }
         MergeSpecification merges = new MergeSpecification();
         MergePlan.choose(sizes, garbagePercent, isLoading())

@@ -1,5 +1,6 @@
 package io.cutline.shard.store;
 
+import org.apache.lucene.util.FixedBitSet;
 import io.cutline.core.cpu.Deferrable;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.expr.value.Words;
@@ -258,10 +259,13 @@ final class SegmentWriter implements Closeable {
         for (Segment segment : served) {
             // A conversion archives nothing. A later merge of its copy does.
             long floor = segment.isOlder() ? pinned.floorFor(segment, floorSeqNo) : floorSeqNo;
+            FixedBitSet needed = segment.needed(floor, expiredThroughMillis);
+            int garbageRows = segment.rows() - needed.cardinality(0, segment.rows());
             known.put(
                     segment.name(),
                     new Merges.Served(
-                            segment.needed(floor, expiredThroughMillis),
+                            needed,
+                            segment.endVersions().count() - garbageRows,
                             segment.mostElements(mapping()),
                             segment.readBufferBytes(),
                             segment.isOlder(),
