@@ -207,30 +207,34 @@ final class GroupMachine implements Machine, AutoCloseable {
     /** A shard takes all its writes of an entry in one step, since a commit records only how far in the log it reaches. */
     private Map<Integer, Iterator<WriteResult>> applyToShards(Position position, WriteEntry entry) throws IOException {
         Map<Integer, List<Write>> byShard = new LinkedHashMap<>();
+        int writeCount = 0;
         for (WriteEntry.Part part : entry.parts()) {
             for (WriteEntry.ShardWrites own : part.shards()) {
                 byShard.computeIfAbsent(own.shard(), _ -> new ArrayList<>()).addAll(own.writes());
+                writeCount += own.writes().size();
             }
         }
         Shard.Stamp stamp = entry.stampAt(position);
-        Map<Integer, Iterator<WriteResult>> results = new HashMap<>();
-        Map<Refusals.Place, BitSet> refused = new HashMap<>();
-        for (Map.Entry<Integer, List<Write>> writes : byShard.entrySet()) {
-            Shard shard = files.shard(writes.getKey());
+        List<Integer> shards = List.copyOf(byShard.keySet());
+        Map<Integer, Iterator<WriteResult>> results = new ConcurrentHashMap<>(shards.size());
+        Map<Refusals.Place, BitSet> refused = new ConcurrentHashMap<>();
+        ShardsSideBySide.forEach(shards.size(), writeCount, place -> {
+            int number = shards.get(place);
+            List<Write> writes = byShard.get(number);
+            Shard shard = files.shard(number);
             long rewritten = shard.rewrittenBytes();
             boolean isNew = position.index() > shard.appliedLogIndex();
-            List<WriteResult> ofShard = isNew
-                    ? shard.apply(stamp, mapping, writes.getValue())
-                    : Collections.nCopies(writes.getValue().size(), REPLAYED);
+            List<WriteResult> ofShard =
+                    isNew ? shard.apply(stamp, mapping, writes) : Collections.nCopies(writes.size(), REPLAYED);
             appliedBytes.addAndGet(shard.rewrittenBytes() - rewritten);
-            results.put(writes.getKey(), ofShard.iterator());
+            results.put(number, ofShard.iterator());
             for (int i = 0; isNew && i < ofShard.size(); i++) {
                 if (ofShard.get(i) instanceof WriteResult.Failed) {
-                    refused.computeIfAbsent(new Refusals.Place(position, writes.getKey()), _ -> new BitSet())
+                    refused.computeIfAbsent(new Refusals.Place(position, number), _ -> new BitSet())
                             .set(i);
                 }
             }
-        }
+        });
         refusals.note(refused);
         return results;
     }

@@ -33,6 +33,11 @@ public final class Loader {
     private static final int BULK_SIZE = 5_000;
     private static final int BULKS_PER_NODE = 3;
 
+    /** Three would keep only three cores of one large node busy. Small tables are done before that matters. */
+    private static final int LEAST_BULKS_OF_LARGE_TABLE = 12;
+
+    private static final int LARGE_TABLE = 1_000_000;
+
     /** Such a bulk is for one group, whose log is applied in order. */
     private static final int BULKS_TO_OWN_NODE = 6;
 
@@ -91,7 +96,7 @@ public final class Loader {
             fill(
                     table,
                     Routing.EVERY_ID,
-                    Math.min(BULKS_PER_NODE * router.nodes().size(), MOST_BULKS),
+                    Math.clamp((long) BULKS_PER_NODE * router.nodes().size(), data.profile().documents(table) >= LARGE_TABLE ? LEAST_BULKS_OF_LARGE_TABLE : 1, MOST_BULKS),
                     count -> progress.accept(saved.addAndGet(count)));
         }
         requireFull();

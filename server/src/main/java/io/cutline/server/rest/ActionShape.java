@@ -15,10 +15,11 @@ final class ActionShape {
 
     private final byte[] before;
     private final byte[] after;
+    private final boolean hasId;
 
     ActionShape(byte[] body, int start, int end) {
         Matcher id = ID.matcher(new String(body, start, end - start, StandardCharsets.ISO_8859_1));
-        boolean hasId = id.find();
+        hasId = id.find();
         before = Arrays.copyOfRange(body, start, hasId ? start + id.start(1) : end);
         after = Arrays.copyOfRange(body, hasId ? start + id.end(1) : end, end);
     }
@@ -33,6 +34,11 @@ final class ActionShape {
             }
         }
         return Optional.of(new String(body, idStart, idEnd - idStart, StandardCharsets.ISO_8859_1));
+    }
+
+    /** Whether its lines have an id of their own, as text. */
+    boolean hasId() {
+        return hasId;
     }
 
     boolean fits(byte[] body, int start, int end) {

@@ -13,6 +13,10 @@ import org.apache.lucene.util.IOConsumer;
 
 /** Sends those items of one bulk that could be parsed, and writes the result of every item as JSON. */
 final class BulkItems {
+    /** Fewer would not repay the making of their frames. */
+    private static final int MANY_ITEMS = 32;
+
+    private final AppliedItems applied = new AppliedItems();
     private final BulkWrites valid;
     private boolean hasInvalid;
 
@@ -39,8 +43,14 @@ final class BulkItems {
         return json -> {
             for (BulkItem item : items) {
                 switch (item) {
-                    case BulkItem.Valid(Action action, String name, var write) ->
-                        write(json, action, name, write.id(), outcomes.next());
+                    case BulkItem.Valid(Action action, String name, var write) -> {
+                        WriteOutcome outcome = outcomes.next();
+                        if (!(outcome instanceof WriteOutcome.InIndex(IndexInfo index, WriteResult.Applied result)
+                                && items.size() >= MANY_ITEMS
+                                && applied.write(json, action, write.id(), index, result))) {
+                            write(json, action, name, write.id(), outcome);
+                        }
+                    }
                     case BulkItem.Invalid(Action action, String name, String id, var failure) ->
                         write(json, action, name, id, new WriteOutcome.NoIndex(failure));
                 }

@@ -1,5 +1,6 @@
 package io.cutline.server.rest;
 
+import io.cutline.shard.shape.Shape;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
@@ -34,6 +35,17 @@ final class BulkParser {
     private static final StreamReadConstraints SHORT_VALUES =
             StreamReadConstraints.builder().maxStringLength(64 << 10).build();
 
+    private static final int ITEMS_PER_CHARGE = 32;
+    private static final int MOST_KINDS = 8;
+
+    /** Taking a shape costs as much as parsing a few lines. */
+    private static final int FIRST_LINE_LEARNT = 8;
+
+    /** What all lines of a shape say, but for their ids. */
+    private record Kind(ActionShape shape, Action action, String index, Conditions conditions) {}
+
+    private final List<Kind> kinds = new ArrayList<>();
+    private int lessons;
     private final JsonFactory parsers = Json.newParsers().setStreamReadConstraints(SHORT_VALUES);
     private final byte[] body;
     private final String defaultIndex;
@@ -55,15 +67,18 @@ final class BulkParser {
         List<BulkItem> items = new ArrayList<>();
         while (parser.nextLine()) {
             if (!parser.lineIsBlank()) {
-                memory.grow(ITEM_OVERHEAD_BYTES);
                 int start = parser.lineStart;
                 items.add(parser.item());
+                if (items.size() % ITEMS_PER_CHARGE == 0) {
+                    memory.grow(ITEMS_PER_CHARGE * ITEM_OVERHEAD_BYTES);
+                }
                 if (items.getLast() instanceof BulkItem.Valid valid) {
                     tally.accept(valid.index(), parser.lineEnd - start);
                 }
             }
         }
         requireAny(items);
+        memory.grow(items.size() % ITEMS_PER_CHARGE * ITEM_OVERHEAD_BYTES);
         return items;
     }
 
@@ -79,30 +94,70 @@ final class BulkParser {
 
     /** @param source gives the line after this action's, without its end, or nothing if there is none */
     BulkItem item(byte[] text, int from, int to, int number, Supplier<byte[]> source) {
+        for (Kind kind : kinds) {
+            Optional<String> id = kind.shape.fits(text, from, to) ? kind.shape.plainId(text, from, to) : Optional.empty();
+            if (id.isPresent() && (kind.shape.hasId() || id.get().isEmpty())) {
+                return item(kind.action, kind.index, id.filter(_ -> kind.shape.hasId()), kind.conditions, sourceOf(kind.action, source));
+            }
+        }
         try (JsonParser line = parsers.createParser(text, from, to - from)) {
             String label = line.nextToken() == JsonToken.START_OBJECT ? line.nextFieldName() : null;
             Action action = Action.labelled(label).orElseThrow(() -> noAction(number));
-            return item(action, line, action == Action.DELETE ? new byte[0] : source.get());
+            Header header = new Header(defaultIndex);
+            BulkItem item = item(action, header, line, sourceOf(action, source));
+            if (item instanceof BulkItem.Valid && number >= FIRST_LINE_LEARNT) {
+                learn(text, from, to, action, header);
+            }
+            return item;
         } catch (IOException _) {
             throw noAction(number);
         }
     }
 
-    private BulkItem item(Action action, JsonParser line, byte[] source) {
-        Header header = new Header(defaultIndex);
+    private static byte[] sourceOf(Action action, Supplier<byte[]> source) {
+        return action == Action.DELETE ? new byte[0] : source.get();
+    }
+
+    /** Only if the shape has found the id that the parser did, or there is none. */
+    private void learn(byte[] text, int from, int to, Action action, Header header) {
+        if (lessons < MOST_KINDS && to - from <= ActionShape.MOST_BYTES) {
+            lessons++;
+            ActionShape shape = new ActionShape(text, from, to);
+            if (shape.hasId()
+                    ? shape.plainId(text, from, to).filter(id -> id.equals(header.id)).isPresent()
+                    : header.id == null) {
+                kinds.add(new Kind(shape, action, header.index, header.conditions(action)));
+            }
+        }
+    }
+
+    private static BulkItem item(Action action, Header header, JsonParser line, byte[] source) {
         try {
             header.read(line);
-            if (action != Action.DELETE && source.length == 0) {
-                throw ErrorCode.BAD_REQUEST.error(action.label(), " must be followed by a line with a document");
-            }
-            return new BulkItem.Valid(
-                    action,
-                    header.index,
-                    action.toWrite(Optional.ofNullable(header.id), source, header.conditions(action)));
+            requireSource(action, source);
+            return item(action, header.index, Optional.ofNullable(header.id), header.conditions(action), source);
         } catch (CutlineException e) {
-            return new BulkItem.Invalid(
-                    action, header.index, header.id, new WriteResult.Failed(e.code(), e.getMessage()));
+            return invalid(action, header.index, header.id, e);
         }
+    }
+
+    private static BulkItem item(Action action, String index, Optional<String> id, Conditions conditions, byte[] source) {
+        try {
+            requireSource(action, source);
+            return new BulkItem.Valid(action, index, action.toWrite(id, source, conditions));
+        } catch (CutlineException e) {
+            return invalid(action, index, id.orElse(null), e);
+        }
+    }
+
+    private static void requireSource(Action action, byte[] source) {
+        if (action != Action.DELETE && source.length == 0) {
+            throw ErrorCode.BAD_REQUEST.error(action.label(), " must be followed by a line with a document");
+        }
+    }
+
+    private static BulkItem invalid(Action action, String index, String id, CutlineException fault) {
+        return new BulkItem.Invalid(action, index, id, new WriteResult.Failed(fault.code(), fault.getMessage()));
     }
 
     static CutlineException noAction(int lineNumber) {
@@ -112,13 +167,18 @@ final class BulkParser {
 
     private boolean nextLine() {
         lineStart = lineEnd + 1;
-        int end = lineStart;
-        while (end < body.length && body[end] != '\n') {
-            end++;
-        }
-        lineEnd = end;
+        lineEnd = endOfLine(body, lineStart, body.length);
         lineNumber++;
         return lineStart < body.length;
+    }
+
+    /** Where the next line feed is, or else the greater of the two bounds. */
+    static int endOfLine(byte[] text, int from, int to) {
+        int at = Shape.nextMark(text, from, to, (byte) '\n');
+        while (at < to && text[at] != '\n') {
+            at = Shape.nextMark(text, at + 1, to, (byte) '\n');
+        }
+        return at;
     }
 
     private boolean lineIsBlank() {

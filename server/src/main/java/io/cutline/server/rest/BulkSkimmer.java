@@ -127,11 +127,7 @@ final class BulkSkimmer {
     }
 
     private int lineEnd() {
-        int at = position;
-        while (at < end && buffer[at] != '\n') {
-            at++;
-        }
-        return at;
+        return BulkParser.endOfLine(buffer, position, end);
     }
 
     /** Afterwards the buffer holds more than the longest action line, or all the rest. False if there is none. */

@@ -41,8 +41,9 @@ final class BulkSlices {
     static boolean exceeds(Spool body, long bytes) {
         long spareItems = (bytes - body.size()) / BulkParser.ITEM_OVERHEAD_BYTES;
         if (spareItems > 0 && spareItems <= body.size() / SHORTEST_ITEM_BYTES) {
-            for (byte each : body.whole()) {
-                spareItems -= each == '\n' ? 1 : 0;
+            byte[] text = body.whole();
+            for (int at = -1; (at = BulkParser.endOfLine(text, at + 1, text.length)) < text.length; ) {
+                spareItems--;
             }
         }
         return spareItems <= 0;
@@ -82,9 +83,7 @@ final class BulkSlices {
         int length = 0;
         for (boolean ended = false; !ended && hasMore(); ) {
             int from = position;
-            while (position < end && buffer[position] != '\n') {
-                position++;
-            }
+            position = BulkParser.endOfLine(buffer, position, end);
             int kept = Math.min(position - from, LONGEST_LINE - length);
             if (kept > 0) {
                 hold(kept);

@@ -1,5 +1,6 @@
 package io.cutline.server.rest;
 
+import java.util.SplittableRandom;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -102,6 +103,37 @@ class BulkParserTest {
         String update = "{\"update\":{\"_id\":\"1\"}}\n{\"doc\":{\"a\":{\"b\":1,\"b\":2}}%s}\n";
         assertThat(parse(update.formatted(""))).doesNotContain("400");
         assertThat(parse(update.formatted(",\"doc\":{}"))).containsExactly("400");
+    }
+
+    /** The parser learns the shapes of a body's lines, and none from a body of one item. */
+    @Test
+    void anItemAmongItsLikeIsReadAsItIsAlone() {
+        List<String> forms = List.of(
+                "{\"index\":{\"_id\":\"ID\"}}\n{}",
+                "{\"index\":{\"_id\":\"ID\"}}\n\r",
+                "{\"index\":{\"_id\":\"ID\",\"routing\":\"r\"}}\n{}",
+                "{\"create\":{\"_index\":\"a\", \"_id\" : \"ID\"}}\r\n{}",
+                "{\"delete\":{\"_id\":\"ID\",\"_index\":\"b\"}}",
+                "{\"delete\":{\"_id\":7}}ID",
+                "{\"delete\":{\"\\u005fid\":\"8\"}}ID",
+                "{\"update\":{\"_id\":\"ID\",\"if_seq_no\":3,\"if_primary_term\":2}}\n{\"doc\":{}}");
+        List<String> ids = List.of("", "1", "x y", "é", "\\u0041", "a\\\"b", "a\"b", "a\\", "\t", "z".repeat(513));
+        var random = new SplittableRandom(1);
+        for (int body = 0; body < 40; body++) {
+            List<String> items = random.ints(150, 0, forms.size())
+                    .mapToObj(form -> forms.get(form).replace("ID", ids.get(random.nextInt(ids.size()))) + "\n")
+                    .toList();
+            assertThat(parse(String.join("", items)))
+                    .isEqualTo(items.stream().flatMap(item -> parse(item).stream()).toList());
+        }
+    }
+
+    @Test
+    void itemsWithoutIdsEachGetTheirOwn() {
+        byte[] body = "{\"index\":{}}\n{}\n".repeat(50).getBytes(StandardCharsets.UTF_8);
+        assertThat(describe(BulkParser.parse(body, "default", new Budget(1 << 20).newShare(), (_, _) -> {})))
+                .hasSize(50)
+                .doesNotHaveDuplicates();
     }
 
     /** Slices must give the same. */

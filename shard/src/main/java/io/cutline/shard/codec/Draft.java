@@ -35,7 +35,7 @@ import org.apache.lucene.util.Version;
  * A segment on the heap, for Lucene to write as it would a merged one. It takes the fields that a writer would, in less time,
  * since it keeps only plain arrays (journal/quicker-loading.md). For one thread.
  */
-public final class Draft extends CodecReader {
+public final class Draft extends CodecReader implements EntrySink {
     private static final int BYTES_PER_VALUE = 24;
     private static final int BYTES_PER_KEYWORD = 64;
 
@@ -47,12 +47,6 @@ public final class Draft extends CodecReader {
 
     /** Null until all have been added. */
     private FieldInfos infos;
-
-    /** A field that is inverted. */
-    public interface Text {
-        /** @param words is given each word in turn, and says whether it is the first of its spelling */
-        void split(Predicate<BytesRef> words) throws IOException;
-    }
 
     private static final class DraftField {
         final String name;
@@ -75,23 +69,31 @@ public final class Draft extends CodecReader {
         this.order = order;
     }
 
-    /** Each field is a doc value, or else a {@link Text}. */
-    public void add(List<IndexableField> entry) throws IOException {
-        for (IndexableField given : entry) {
-            DraftField field = nextField(given.name());
-            DocValuesType kind = given.fieldType().docValuesType();
-            switch (kind) {
-                case NUMERIC ->
-                    field.values.addNumber(entries, given.numericValue().longValue());
-                case BINARY -> field.values.addText(entries, given.binaryValue());
-                case SORTED -> addKeyword(given.binaryValue(), field.values);
-                case NONE -> addWords((Text) given, field);
-                case SORTED_NUMERIC, SORTED_SET -> throw new IllegalArgumentException(kind.name());
-            }
-            bytes += BYTES_PER_VALUE + (given.binaryValue() == null ? 0 : given.binaryValue().length);
-            field.kind = kind == DocValuesType.NONE ? field.kind : kind;
-        }
+    @Override
+    public void addNumber(String field, long number) {
+        columnOf(field, DocValuesType.NUMERIC, 0).addNumber(entries, number);
+    }
+
+    @Override
+    public void addKeyword(String field, BytesRef keyword) {
+        addKeyword(keyword, columnOf(field, DocValuesType.SORTED, keyword.length));
+    }
+
+    @Override
+    public void addBytes(String field, BytesRef text) {
+        columnOf(field, DocValuesType.BINARY, text.length).addText(entries, text);
+    }
+
+    @Override
+    public void endEntry() {
         entries++;
+    }
+
+    private DraftColumn columnOf(String name, DocValuesType kind, int addedBytes) {
+        DraftField field = nextField(name);
+        field.kind = kind;
+        bytes += BYTES_PER_VALUE + addedBytes;
+        return field.values;
     }
 
     private DraftField nextField(String name) {
@@ -102,7 +104,9 @@ public final class Draft extends CodecReader {
         return last;
     }
 
-    private void addWords(Text text, DraftField field) throws IOException {
+    @Override
+    public void addWords(Text text) throws IOException {
+        DraftField field = nextField(text.name());
         field.words = field.words == null ? new DraftColumn() : field.words;
         text.split(word -> {
             bytes += BYTES_PER_VALUE;

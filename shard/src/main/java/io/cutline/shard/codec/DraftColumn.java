@@ -1,5 +1,7 @@
 package io.cutline.shard.codec;
 
+import java.util.ArrayList;
+import java.util.List;
 import com.google.common.primitives.Longs;
 import java.util.Arrays;
 import java.util.stream.IntStream;
@@ -13,23 +15,27 @@ import org.apache.lucene.util.StringSorter;
 
 /** The values of one field of a {@link Draft}, each with its entry. They are all numbers, all texts, or all keywords or words. */
 final class DraftColumn {
+    private static final int LARGEST_PAGE_BYTES = 64 << 10;
 
     private final Pieces distinct = new Pieces(new byte[Long.BYTES]);
     private int[] entries = {};
     private long[] numbers = {};
 
-    /** The number of each value among the distinct ones, which becomes its ordinal when those are sorted. Of a text, its place in {@code texts}. */
+    /** The number of each value among the distinct ones, which becomes its ordinal when those are sorted. Of a text, its length. */
     private int[] ordinals = {};
 
-    /** Null until there is one. Neighbours that are equal, as shapes mostly are, share a place. */
-    private BytesRefArray texts;
+    /** A text's number is its page, above its offset. Neighbours that are equal, as shapes mostly are, share those. */
+    private final List<byte[]> pages = new ArrayList<>(0);
 
-    private final BytesRefBuilder lastText = new BytesRefBuilder();
+    private final BytesRef lastText = new BytesRef();
     private int[] sorted;
     private int size;
 
     void addNumber(int entry, long number) {
-        int at = add(entry);
+        setNumber(add(entry), number);
+    }
+
+    private void setNumber(int at, long number) {
         if (at == numbers.length) {
             numbers = Arrays.copyOf(numbers, entries.length);
         }
@@ -37,12 +43,25 @@ final class DraftColumn {
     }
 
     void addText(int entry, BytesRef text) {
-        if (texts == null || !lastText.get().bytesEquals(text)) {
-            texts = texts == null ? new BytesRefArray(Counter.newCounter()) : texts;
-            texts.append(text);
-            lastText.copyBytes(text);
+        if (pages.isEmpty() || !lastText.bytesEquals(text)) {
+            lastText.offset += lastText.length;
+            if (pages.isEmpty() || lastText.offset + text.length > lastText.bytes.length) {
+                lastText.bytes = new byte[Math.max(text.length, Math.min(2 * lastText.offset, LARGEST_PAGE_BYTES))];
+                lastText.offset = 0;
+                pages.add(lastText.bytes);
+            }
+            lastText.length = text.length;
+            System.arraycopy(text.bytes, text.offset, lastText.bytes, lastText.offset, text.length);
         }
-        addOrdinal(entry, texts.size() - 1);
+        addOrdinal(entry, text.length);
+        setNumber(size - 1, (pages.size() - 1L) << Integer.SIZE | lastText.offset);
+    }
+
+    private BytesRef text(int at, BytesRef into) {
+        into.bytes = pages.get((int) (numbers[at] >>> Integer.SIZE));
+        into.offset = (int) numbers[at];
+        into.length = ordinals[at];
+        return into;
     }
 
     /** Says whether it is the first of its spelling. */
@@ -128,9 +147,8 @@ final class DraftColumn {
 
             @Override
             Texts.Reader texts() {
-                BytesRefBuilder spare = new BytesRefBuilder();
                 BytesRef shared = new BytesRef();
-                return at -> sorted.length > 0 ? keyword(at, shared) : texts.get(spare, ordinals[at]);
+                return at -> sorted.length > 0 ? keyword(at, shared) : text(at, shared);
             }
 
             @Override

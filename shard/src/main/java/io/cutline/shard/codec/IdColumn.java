@@ -99,7 +99,7 @@ final class IdColumn {
             hashes[entry] = upper(bits);
             filter[placeOf(hashes[entry], filter.length)] |= filterBits(bits);
             pattern.add(id);
-            if (isAbove(id, greatest.get())) {
+            if (IdFinder.isAbove(id, greatest.get())) {
                 greatest.copyBytes(id);
             }
         }
@@ -153,11 +153,6 @@ final class IdColumn {
         writer.finish(start, directory);
     }
 
-    /** In the order that numbers have when they are spelled out. */
-    private static boolean isAbove(BytesRef id, BytesRef other) {
-        return id.length > other.length || (id.length == other.length && id.compareTo(other) > 0);
-    }
-
     private static int upper(long hash) {
         return (int) (hash >>> Integer.SIZE);
     }
@@ -185,7 +180,7 @@ final class IdColumn {
 
         @Override
         public int last(BytesRef id) throws IOException {
-            if (greatest != null && isAbove(id, greatest)) {
+            if (greatest != null && IdFinder.isAbove(id, greatest)) {
                 return NONE;
             }
             long bits = hash.of(id);
@@ -210,6 +205,11 @@ final class IdColumn {
                 }
             }
             return NONE;
+        }
+
+        @Override
+        public Optional<BytesRef> greatest() {
+            return Optional.ofNullable(greatest);
         }
 
         @Override

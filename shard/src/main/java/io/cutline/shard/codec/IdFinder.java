@@ -17,6 +17,16 @@ public interface IdFinder {
     /** Entries must rise. Any call may overwrite it. */
     BytesRef idOf(int entry) throws IOException;
 
+    /** No id here {@linkplain #isAbove is above} it. Empty if that is not known. */
+    default Optional<BytesRef> greatest() {
+        return Optional.empty();
+    }
+
+    /** In the order that numbers have when they are spelled out. */
+    static boolean isAbove(BytesRef id, BytesRef other) {
+        return id.length > other.length || (id.length == other.length && id.compareTo(other) > 0);
+    }
+
     /** Empty unless the ids are kept as numbers. */
     default Optional<IdSerials> serials() {
         return Optional.empty();

@@ -1,5 +1,7 @@
 package io.cutline.shard.part;
 
+import java.io.IOException;
+import io.cutline.shard.codec.EntrySink;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Mapping;
 import io.cutline.shard.Shard;
@@ -177,18 +179,49 @@ public final class Memtable extends Part {
      * @param columns false to leave the rows' values in their sources
      * @param floorSeqNo rows and tombstones that were superseded by then are left out
      */
-    public Iterator<List<IndexableField>> toLucene(Crowding crowding, boolean columns, long floorSeqNo) {
-        Stream<Newest.Tombstone> standing = IntStream.range(0, tombstones.size())
-                .filter(i -> mayStandFrom(floorSeqNo, i))
-                .mapToObj(i -> unpack(tombstones.get(i)));
-        SegmentLayout layout = layout();
-        return Stream.concat(
-                        IntStream.range(0, rows())
-                                .filter(row -> endVersions().isVisible(row, floorSeqNo))
-                                .mapToObj(this::entry)
-                                .map(row -> columns ? layout.fields(row, crowding) : layout.sourceOnly(row)),
-                        standing.map(tombstone -> layout.fields(tombstone)))
-                .iterator();
+    public Entries entries(Crowding crowding, boolean columns, long floorSeqNo) {
+        return new Entries(crowding, columns, floorSeqNo);
+    }
+
+    /** For one thread. */
+    public final class Entries {
+        private final SegmentLayout layout = layout();
+        private final Crowding crowding;
+        private final boolean columns;
+        private final long floorSeqNo;
+        private int row;
+        private int tombstone;
+
+        private Entries(Crowding crowding, boolean columns, long floorSeqNo) {
+            this.crowding = crowding;
+            this.columns = columns;
+            this.floorSeqNo = floorSeqNo;
+            passOverDropped();
+        }
+
+        public boolean hasNext() {
+            return row < rows() || tombstone < tombstones.size();
+        }
+
+        public void addNextTo(EntrySink sink) throws IOException {
+            if (row == rows()) {
+                layout.addTombstone(tombstones.get(tombstone++), sink);
+            } else if (columns) {
+                layout.add(documents.get(row++), crowding, sink);
+            } else {
+                layout.addSourceOnly(documents.get(row++), sink);
+            }
+            passOverDropped();
+        }
+
+        private void passOverDropped() {
+            while (row < rows() && !endVersions().isVisible(row, floorSeqNo)) {
+                row++;
+            }
+            while (row == rows() && tombstone < tombstones.size() && !mayStandFrom(floorSeqNo, tombstone)) {
+                tombstone++;
+            }
+        }
     }
 
     /** A copy that is rewound needs a tombstone that has been overwritten since. */

@@ -205,6 +205,11 @@ public final class Segment extends Part {
         return lookUps.tombstone(tombstone, id);
     }
 
+    /** As {@link IdFinder#greatest}. */
+    public Optional<BytesRef> greatestId() {
+        return lookUps.ids.greatest();
+    }
+
     @Override
     Sources sources() throws IOException {
         return SegmentSources.of(reader);

@@ -1,5 +1,6 @@
 package io.cutline.shard.part;
 
+import io.cutline.shard.codec.EntrySink;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.FieldOption;
 import io.cutline.core.data.FieldType;
@@ -60,7 +61,6 @@ public final class SegmentLayout {
 
     private static final long BUFFERED_PER_FIELD = 16 << 10;
 
-    private final Mapping mapping;
     private final List<String> names;
 
     /** By position. Earlier rows may hold another field's value there, and would never be read by it. */
@@ -69,7 +69,8 @@ public final class SegmentLayout {
     /** By Lucene's name. A shape has slots only for what was put in these, and so handed to Lucene. */
     private final Map<String, StoredCell> cells = new HashMap<>();
 
-    private final List<StoredCell> cellsByPosition;
+    private final StoredCell[] cellsByPosition;
+    private final boolean[] isFullText;
     private final ElementLists elementLists;
 
     /** As {@link #storedFrom}, by the name of a field of elements. */
@@ -91,19 +92,19 @@ public final class SegmentLayout {
             this.name = name;
         }
 
-        IndexableField number(long value) {
+        void addNumber(long value, EntrySink into) {
             storedFor = row;
             code = value;
             text = null;
-            return new NumericDocValuesField(name, value);
+            into.addNumber(name, value);
         }
 
-        IndexableField keyword(BytesRef value) {
-            return new SortedDocValuesField(name, note(value));
+        void addKeyword(BytesRef value, EntrySink into) {
+            into.addKeyword(name, note(value));
         }
 
-        IndexableField bytes(BytesRef value) {
-            return new BinaryDocValuesField(name, note(value));
+        void addBytes(BytesRef value, EntrySink into) {
+            into.addBytes(name, note(value));
         }
 
         private BytesRef note(BytesRef value) {
@@ -122,13 +123,14 @@ public final class SegmentLayout {
         storedFrom = mapping.fields().stream()
                 .mapToLong(field -> history.firstSeqNo(field.column()).orElse(Long.MAX_VALUE))
                 .toArray();
-        this.mapping = mapping;
         this.names =
                 mapping.fields().stream().map(field -> nameOf(field.name())).toList();
-        cellsByPosition = names.stream().map(this::cell).toList();
+        cellsByPosition = names.stream().map(this::cell).toArray(StoredCell[]::new);
+        isFullText = new boolean[names.size()];
         elementLists = new ElementLists(mapping, history);
         for (int position = 0; position < storedFrom.length; position++) {
             Mapping.Field field = mapping.fields().get(position);
+            isFullText[position] = field.type().isFullText();
             if (field.has(FieldOption.NESTING)) {
                 cell(Shape.LIST + field.name());
                 listedFrom.put(field.name(), storedFrom[position]);
@@ -178,7 +180,7 @@ public final class SegmentLayout {
     long bufferedBytes(Document document, long wordBytes) {
         long textBytes = 0;
         for (int position = 0; position < names.size(); position++) {
-            if (mapping.fields().get(position).type().isFullText()) {
+            if (isFullText[position]) {
                 textBytes += document.sizeOfCell(Document.cellOf(position));
             }
         }
@@ -191,67 +193,65 @@ public final class SegmentLayout {
                 + Math.min(BUFFERED_PER_BYTE_OF_TEXT * textBytes, wordBytes + textBytes);
     }
 
-    List<IndexableField> sourceOnly(Document document) {
-        List<IndexableField> fields = identity(document.idBytes(), document.version());
-        fields.add(new NumericDocValuesField(SOURCE_ONLY, 1));
-        return withShape(document.source(), fields);
+    void addSourceOnly(Document document, EntrySink into) throws IOException {
+        addIdentity(document.idBytes(), document.version(), into);
+        into.addNumber(SOURCE_ONLY, 1);
+        endWithShape(document.source(), into);
     }
 
-    List<IndexableField> fields(Document document, Crowding crowding) {
+    void add(Document document, Crowding crowding, EntrySink into) throws IOException {
         long seqNo = document.seqNo();
-        List<IndexableField> fields = identity(document.idBytes(), document.version());
+        addIdentity(document.idBytes(), document.version(), into);
         for (int position = 0; position < names.size(); position++) {
-            StoredCell cell = cellsByPosition.get(position);
+            StoredCell cell = cellsByPosition[position];
             if (seqNo < storedFrom[position] || !document.hasValue(position)) {
                 continue;
             }
             if (!document.isText(position)) {
-                fields.add(cell.number(document.code(position)));
-            } else if (mapping.fields().get(position).type().isFullText()) {
-                fields.add(splitters
+                cell.addNumber(document.code(position), into);
+            } else if (isFullText[position]) {
+                BytesRef text = document.utf8(position);
+                into.addWords(splitters
                         .computeIfAbsent(position, WordsField.Splitter::new)
-                        .fieldOf(cell.name, document.utf8(position), crowding));
-                fields.add(cell.bytes(document.utf8(position)));
+                        .fieldOf(cell.name, text, crowding));
+                cell.addBytes(text, into);
             } else {
                 BytesRef keyword = document.utf8(position);
                 crowding.add(position, keyword);
-                fields.add(cell.keyword(keyword));
+                cell.addKeyword(keyword, into);
             }
         }
-        elementLists.of(document, (name, list) -> {
-            if (seqNo >= listedFrom.get(name)) {
-                fields.add(cell(Shape.LIST + name).bytes(list));
-            }
-        });
-        return withShape(document.source(), fields);
-    }
-
-    List<IndexableField> fields(Newest.Tombstone tombstone) {
-        List<IndexableField> fields = identity(new BytesRef(tombstone.id()), tombstone.version());
-        fields.add(new NumericDocValuesField(DELETED_AT, tombstone.deletedAtMillis()));
-        return fields;
-    }
-
-    /** Comes after all the row's cells, and ends the row. */
-    private List<IndexableField> withShape(BytesRef source, List<IndexableField> fields) {
-        try {
-            fields.add(new BinaryDocValuesField(SHAPE, cutter.cut(source)));
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+        if (!listedFrom.isEmpty()) {
+            elementLists.of(document, (name, list) -> {
+                if (seqNo >= listedFrom.get(name)) {
+                    cell(Shape.LIST + name).addBytes(list, into);
+                }
+            });
         }
+        endWithShape(document.source(), into);
+    }
+
+    /** @param tombstone its one value is the time of deletion */
+    void addTombstone(Document tombstone, EntrySink into) throws IOException {
+        addIdentity(tombstone.idBytes(), tombstone.version(), into);
+        into.addNumber(DELETED_AT, tombstone.code(0));
+        into.endEntry();
+    }
+
+    /** Comes after all the row's cells. */
+    private void endWithShape(BytesRef source, EntrySink into) throws IOException {
+        into.addBytes(SHAPE, cutter.cut(source));
         if (isWide(source.length)) {
-            fields.add(new NumericDocValuesField(WIDE_LENGTH, source.length));
+            into.addNumber(WIDE_LENGTH, source.length);
         }
         row++;
-        return fields;
+        into.endEntry();
     }
 
-    private List<IndexableField> identity(BytesRef id, Version version) {
-        List<IndexableField> fields = new ArrayList<>(8 + names.size());
-        fields.add(new BinaryDocValuesField(ID, id));
-        fields.add(new NumericDocValuesField(SEQ_NO, version.seqNo()));
-        fields.add(new NumericDocValuesField(TERM, version.term()));
-        fields.add(new NumericDocValuesField(VERSION, version.number()));
-        return fields;
+    private static void addIdentity(BytesRef id, Version version, EntrySink into) {
+        into.addBytes(ID, id);
+        into.addNumber(SEQ_NO, version.seqNo());
+        into.addNumber(TERM, version.term());
+        into.addNumber(VERSION, version.number());
     }
 }

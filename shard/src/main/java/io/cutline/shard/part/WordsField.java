@@ -1,7 +1,7 @@
 package io.cutline.shard.part;
 
 import io.cutline.core.expr.value.Words;
-import io.cutline.shard.codec.Draft;
+import io.cutline.shard.codec.EntrySink;
 import java.io.IOException;
 import java.io.Reader;
 import java.util.function.Predicate;
@@ -19,7 +19,7 @@ import org.apache.lucene.util.BytesRef;
  * A text's words, for Lucene to index. A segment cannot end in the middle of a document, so once there is {@link Crowding} the
  * rest are left out, and the text is listed under {@link #UNFINISHED}.
  */
-final class WordsField extends Field implements Draft.Text {
+final class WordsField extends Field implements EntrySink.Text {
     /** No word is a space. A search must read the texts that have this term. */
     static final String UNFINISHED = " ";
 

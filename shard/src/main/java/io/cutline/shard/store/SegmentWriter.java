@@ -180,14 +180,15 @@ final class SegmentWriter implements Closeable {
     private void write(Memtable memtable, long floorSeqNo) throws IOException {
         Crowding crowding = new Crowding(limits.wordBytes());
         boolean columns = fieldMemory.hasRoomFor(memtable);
-        var entries = memtable.toLucene(crowding, columns, floorSeqNo);
+        Memtable.Entries entries = memtable.entries(crowding, columns, floorSeqNo);
         // A draft keeps every use of a word, of which a wide document may have millions.
         while (entries.hasNext() && !memtable.hasWideDocument()) {
             writeDraft(entries, crowding);
         }
+        BufferedEntries buffered = new BufferedEntries(writer);
         while (entries.hasNext()) {
             Deferrable.giveWay(() -> false);
-            writer.addDocument(entries.next());
+            entries.addNextTo(buffered);
             if (crowding.endsSegment()) {
                 writer.flush();
                 crowding.clear();
@@ -197,11 +198,11 @@ final class SegmentWriter implements Closeable {
     }
 
     /** One segment, of as many of the entries as fit. */
-    private void writeDraft(Iterator<List<IndexableField>> entries, Crowding crowding) throws IOException {
+    private void writeDraft(Memtable.Entries entries, Crowding crowding) throws IOException {
         Draft draft = new Draft(SegmentLayout.ORDER);
         do {
             Deferrable.giveWay(() -> false);
-            draft.add(entries.next());
+            entries.addNextTo(draft);
         } while (entries.hasNext() && !crowding.endsSegment() && draft.heapBytes() < limits.bufferBytes());
         crowding.clear();
         Merges.withoutMerging(() -> writer.addIndexes(draft.finish()));

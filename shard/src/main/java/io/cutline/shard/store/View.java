@@ -1,5 +1,7 @@
 package io.cutline.shard.store;
 
+import io.cutline.shard.codec.IdFinder;
+import java.util.Optional;
 import io.cutline.shard.column.PartColumns;
 import io.cutline.shard.part.Memtable;
 import io.cutline.shard.part.Newest;
@@ -14,14 +16,30 @@ import java.util.stream.Stream;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.util.BytesRef;
 
-/** The parts of a shard, oldest first, which last while {@code lucene} has a reference. Writes go to the last memtable. */
-record View(DirectoryReader lucene, List<Segment> segments, List<Memtable> memtables, List<Part> parts) {
+/**
+ * The parts of a shard, oldest first, which last while {@code lucene} has a reference. Writes go to the last memtable.
+ *
+ * @param greatestId of all the segments. Where ids are counted up, none of those need be asked for a new one
+ */
+record View(DirectoryReader lucene, List<Segment> segments, List<Memtable> memtables, List<Part> parts, Optional<BytesRef> greatestId) {
     View(DirectoryReader lucene, List<Segment> segments, List<Memtable> memtables) {
-        this(
-                lucene,
-                segments,
-                memtables,
-                Stream.<Part>concat(segments.stream(), memtables.stream()).toList());
+        this(lucene, segments, memtables, partsOf(segments, memtables), greatestIdOf(segments));
+    }
+
+    private static List<Part> partsOf(List<Segment> segments, List<Memtable> memtables) {
+        return Stream.<Part>concat(segments.stream(), memtables.stream()).toList();
+    }
+
+    private static Optional<BytesRef> greatestIdOf(List<Segment> segments) {
+        BytesRef greatest = new BytesRef();
+        for (Segment segment : segments) {
+            Optional<BytesRef> own = segment.greatestId();
+            if (own.isEmpty()) {
+                return own;
+            }
+            greatest = IdFinder.isAbove(own.get(), greatest) ? own.get() : greatest;
+        }
+        return Optional.of(greatest);
     }
 
     /** For a reader at this number, which then keeps no memtable that has nothing for it. It shares the reference. */
@@ -33,14 +51,16 @@ record View(DirectoryReader lucene, List<Segment> segments, List<Memtable> memta
         if (needed == 0) {
             return withoutMemtables();
         }
-        return needed == memtables.size()
-                ? this
-                : new View(lucene, segments, List.copyOf(memtables.subList(0, needed)));
+        if (needed == memtables.size()) {
+            return this;
+        }
+        List<Memtable> kept = List.copyOf(memtables.subList(0, needed));
+        return new View(lucene, segments, kept, partsOf(segments, kept), greatestId);
     }
 
     /** It shares the reference. */
     View withoutMemtables() {
-        return new View(lucene, segments, List.of(), List.copyOf(segments));
+        return new View(lucene, segments, List.of(), List.copyOf(segments), greatestId);
     }
 
     Set<String> segmentNames() {
@@ -73,7 +93,9 @@ record View(DirectoryReader lucene, List<Segment> segments, List<Memtable> memta
     /** A flush that makes several segments puts its tombstones in the last, so a later row can lie before one. */
     private Newest lastWriteTo(BytesRef id) throws IOException {
         Newest last = null;
-        for (Part part : parts.reversed()) {
+        int oldest = greatestId.isPresent() && IdFinder.isAbove(id, greatestId.get()) ? segments.size() : 0;
+        for (int place = parts.size() - 1; place >= oldest; place--) {
+            Part part = parts.get(place);
             if (last != null
                     && part.rows() > 0
                     && part.seqNo(part.rows() - 1) < last.version().seqNo()) {

@@ -1,0 +1,81 @@
+package io.cutline.server.rest;
+
+import io.cutline.server.http.Json;
+import io.cutline.ingest.WriteOutcome;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.io.SerializedString;
+import io.cutline.metadata.IndexInfo;
+import io.cutline.shard.WriteResult;
+import java.io.IOException;
+import java.io.StringWriter;
+import java.util.IdentityHashMap;
+import java.util.Map;
+
+/**
+ * Writes a bulk's applied items as {@link BulkItems#write} would, in a third of the time. Those of one kind differ only in their ids and
+ * numbers, so the rest is taken from what that wrote for the first. For one thread.
+ */
+final class AppliedItems {
+    private static final int MOST_INDICES = 16;
+    private static final int EFFECTS = WriteResult.Effect.values().length;
+    private static final int KINDS = Action.values().length * EFFECTS;
+
+    private static final SerializedString BEFORE_SHARD = new SerializedString("\",\"_shard\":");
+    private static final SerializedString BEFORE_VERSION = new SerializedString(",\"_version\":");
+    private static final SerializedString BEFORE_SEQ_NO = new SerializedString(",\"_seq_no\":");
+    private static final SerializedString BEFORE_TERM = new SerializedString(",\"_primary_term\":");
+
+    private record Frame(SerializedString beforeId, SerializedString afterTerm) {}
+
+    private final Map<IndexInfo, Frame[]> frames = new IdentityHashMap<>(2);
+
+    /** False if it has written nothing, since the item or the generator is unusual. */
+    boolean write(JsonGenerator json, Action action, String id, IndexInfo index, WriteResult.Applied result)
+            throws IOException {
+        if (json.getPrettyPrinter() != null
+                || !isPlain(id)
+                || (frames.size() == MOST_INDICES && !frames.containsKey(index))) {
+            return false;
+        }
+        Frame[] byKind = frames.computeIfAbsent(index, _ -> new Frame[KINDS]);
+        int kind = action.ordinal() * EFFECTS + result.effect().ordinal();
+        if (byKind[kind] == null) {
+            byKind[kind] = frameOf(action, index, result);
+        }
+        json.writeRawValue(byKind[kind].beforeId);
+        json.writeRaw(id);
+        number(json, BEFORE_SHARD, index.shardOf(id));
+        number(json, BEFORE_VERSION, result.version().number());
+        number(json, BEFORE_SEQ_NO, result.version().seqNo());
+        number(json, BEFORE_TERM, result.version().term());
+        json.writeRaw(byKind[kind].afterTerm);
+        return true;
+    }
+
+    private static void number(JsonGenerator json, SerializedString before, long number) throws IOException {
+        json.writeRaw(before);
+        json.writeRaw(Long.toString(number));
+    }
+
+    private static boolean isPlain(String id) {
+        for (int at = 0; at < id.length(); at++) {
+            char each = id.charAt(at);
+            if (each < ' ' || each > '~' || each == '"' || each == '\\') {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static Frame frameOf(Action action, IndexInfo index, WriteResult.Applied result) throws IOException {
+        StringWriter text = new StringWriter();
+        try (JsonGenerator json = Json.MAPPER.createGenerator(text)) {
+            BulkItems.write(json, action, index.name(), "", new WriteOutcome.InIndex(index, result));
+        }
+        String item = text.toString();
+        int term = item.lastIndexOf(BEFORE_TERM.getValue());
+        return new Frame(
+                new SerializedString(item.substring(0, item.lastIndexOf(BEFORE_SHARD.getValue()))),
+                new SerializedString(item.substring(item.indexOf(',', term + 1))));
+    }
+}
