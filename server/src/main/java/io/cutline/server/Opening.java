@@ -7,8 +7,11 @@ import java.util.function.LongSupplier;
 import java.util.function.ToIntFunction;
 
 /**
- * Decides when a node that starts takes clients. Its ports open after one replay. Large shards may need all its cores for longer
- * than that, so meanwhile it tells load balancers that it is not ready, if clients have other nodes to go to. Thread-safe.
+ * Decides when a node that starts takes clients. Thread-safe.
+ *
+ * <p>While clients have other nodes to go to, its ports open after one replay. Large shards may need all its cores for longer than that,
+ * so meanwhile it tells load balancers that it is not ready. Where they have none, a late answer is better than no answer, so the ports
+ * open as soon as it has given one, and the replay goes on behind them. See journal/opening-early.md.
  */
 final class Opening {
     static final Duration LONGEST_DEFERRAL = Duration.ofMinutes(2);
@@ -16,6 +19,7 @@ final class Opening {
     private final long startNanos;
     private final BooleanSupplier isWarming;
     private final LongSupplier nanoTime;
+    private final boolean othersTakeClients;
     private boolean defers;
 
     /** @param isWarming whether such shards still lack what they had in memory */
@@ -23,12 +27,24 @@ final class Opening {
         this.startNanos = startNanos;
         this.isWarming = isWarming;
         this.nanoTime = nanoTime;
+        this.othersTakeClients = othersTakeClients;
         defers = othersTakeClients;
     }
 
     /** @param replay runs queries for at most some time, and says how many were answered, as this does */
     int run(ToIntFunction<Duration> replay) {
         return replay.applyAsInt(QueryReplay.LONGEST.minus(elapsed()));
+    }
+
+    /** For a replay to ask after each answer. */
+    BooleanSupplier watching(BooleanSupplier shardsAreReady, Runnable openEarly) {
+        return () -> {
+            boolean ready = shardsAreReady.getAsBoolean();
+            if (ready && !othersTakeClients) {
+                openEarly.run();
+            }
+            return ready;
+        };
     }
 
     /** Once false, it stays so. */

@@ -26,7 +26,7 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps the node's recent queries in a file, and replays them, or a busier node's, between a start and the opening of its ports. */
+/** Keeps the node's recent queries in a file, and replays them, or a busier node's, at a start. {@link Opening} says how long the ports wait for that. */
 final class WarmUp implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
     private static final Duration ASK_TIMEOUT = Duration.ofSeconds(2);
@@ -49,7 +49,7 @@ final class WarmUp implements AutoCloseable {
     private final JoinIndices joinIndices;
     private Samples saved = Samples.NONE;
     private volatile BooleanSupplier defersToOthers = () -> false;
-    private volatile boolean over;
+    private volatile boolean takesClients;
     private volatile boolean closed;
 
     WarmUp(SqlService sql, JoinIndices joinIndices, Path file) {
@@ -59,23 +59,38 @@ final class WarmUp implements AutoCloseable {
         recent = sql.recentQueries();
     }
 
-    /** In a new cluster there is nothing to replay, and this takes no time. */
+    /** Returns when the ports are to open. In a new cluster there is nothing to replay, and this takes no time. */
     void run(ClusterNode cluster, List<String> seeds) {
         cluster.transport()
                 .serve(
                         QueryReplay.RECENT,
-                        (_, _) -> over && !defersToOthers()
+                        (_, _) -> takesClients && !defersToOthers()
                                 ? CompletableFuture.completedFuture(recent.samples())
                                 : CompletableFuture.failedFuture(
                                         ErrorCode.UNAVAILABLE.error("this node is warming up too")));
         Samples own = takeSaved();
-        if (own.equals(REPLAYING)) {
-            LOG.warn("not warming up, since this node ended while it last did");
-        } else {
-            recent.adopt(own);
-            warmUp(cluster, seeds);
-        }
-        over = true;
+        CompletableFuture<Void> mayOpen = new CompletableFuture<>();
+        Thread.ofPlatform().name("warm-up").daemon().start(() -> {
+            try {
+                if (own.equals(REPLAYING)) {
+                    LOG.warn("not warming up, since this node ended while it last did");
+                } else {
+                    recent.adopt(own);
+                    warmUp(cluster, seeds, () -> mayOpen.complete(null));
+                }
+                afterReplay(cluster);
+                mayOpen.complete(null);
+            } catch (RuntimeException | Error e) {
+                if (!mayOpen.completeExceptionally(e)) {
+                    LOG.error("The warm-up failed", e);
+                }
+            }
+        });
+        mayOpen.join();
+        takesClients = true;
+    }
+
+    private void afterReplay(ClusterNode cluster) {
         save();
         thread.repeat(SAVE_EVERY, this::save);
         thread.repeat(LOOK_EVERY, this::saveIfOutgrown);
@@ -88,7 +103,7 @@ final class WarmUp implements AutoCloseable {
         return defersToOthers.getAsBoolean();
     }
 
-    private void warmUp(ClusterNode cluster, List<String> seeds) {
+    private void warmUp(ClusterNode cluster, List<String> seeds, Runnable openEarly) {
         List<Samples> ofOpenNodes = seeds.stream()
                 .limit(SEEDS_ASKED)
                 .map(seed -> cluster.transport()
@@ -102,11 +117,11 @@ final class WarmUp implements AutoCloseable {
         Samples samples = recent.samples();
         if (samples.traffic() > 0) {
             save(REPLAYING);
-            replay(cluster, samples.timeToBegin(), !ofOpenNodes.isEmpty());
+            replay(cluster, samples.timeToBegin(), !ofOpenNodes.isEmpty(), samples.isQuiet() ? () -> {} : openEarly);
         }
     }
 
-    private void replay(ClusterNode cluster, Duration patience, boolean othersTakeClients) {
+    private void replay(ClusterNode cluster, Duration patience, boolean othersTakeClients, Runnable openEarly) {
         long startNanos = thread.nanoTime();
         boolean joined = cluster.joined()
                 .thenApply(_ -> true)
@@ -114,7 +129,8 @@ final class WarmUp implements AutoCloseable {
                 .join();
         var shards = new OwnShards(cluster, joinIndices);
         var opening = new Opening(startNanos, othersTakeClients, shards::areWarming, thread::nanoTime);
-        int answered = joined ? opening.run(limit -> sql.replay(limit, shards::areReady)) : 0;
+        BooleanSupplier isReady = opening.watching(shards::areReady, openEarly);
+        int answered = joined ? opening.run(limit -> sql.replay(limit, isReady)) : 0;
         defersToOthers = opening::defersToOthers;
         LOG.info(
                 "warmed up on {} recent queries in {} ms",

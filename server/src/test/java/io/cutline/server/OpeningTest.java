@@ -1,5 +1,7 @@
 package io.cutline.server;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.List;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -39,6 +41,18 @@ class OpeningTest {
     @Test
     void itDoesNotDeferWhileClientsHaveNoOtherNode() {
         assertThat(open(false).defersToOthers()).isFalse();
+    }
+
+    @Test
+    void thePortsOpenDuringTheReplayOnlyIfTheShardsAreReadyAndClientsHaveNoOtherNode() {
+        for (boolean othersTakeClients : List.of(false, true)) {
+            for (boolean ready : List.of(false, true)) {
+                var opened = new AtomicBoolean();
+                var opening = new Opening(0, othersTakeClients, () -> warming, () -> now.toNanos());
+                assertThat(opening.watching(() -> ready, () -> opened.set(true)).getAsBoolean()).isEqualTo(ready);
+                assertThat(opened.get()).isEqualTo(ready && !othersTakeClients);
+            }
+        }
     }
 
     @Test

@@ -78,7 +78,8 @@ public final class RecentQueries {
             return !isQuiet() && (traffic > MUCH_MORE * earlier.traffic || cpuMillis > MUCH_MORE * earlier.cpuMillis);
         }
 
-        private boolean isQuiet() {
+        /** If so, a replay is over within a few seconds. */
+        public boolean isQuiet() {
             return busyMillis() <= LEAST_REPLAY_MILLIS;
         }
 
