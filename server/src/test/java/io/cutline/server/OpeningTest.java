@@ -1,11 +1,11 @@
 package io.cutline.server;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.List;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 class OpeningTest {
@@ -49,7 +49,8 @@ class OpeningTest {
             for (boolean ready : List.of(false, true)) {
                 var opened = new AtomicBoolean();
                 var opening = new Opening(0, othersTakeClients, () -> warming, () -> now.toNanos());
-                assertThat(opening.watching(() -> ready, () -> opened.set(true)).getAsBoolean()).isEqualTo(ready);
+                assertThat(opening.watching(() -> ready, () -> opened.set(true)).getAsBoolean())
+                        .isEqualTo(ready);
                 assertThat(opened.get()).isEqualTo(ready && !othersTakeClients);
             }
         }

@@ -18,7 +18,8 @@ class ShardsSideBySideTest {
     void aSmallEntryIsAppliedInOrderByItsOwnThread() throws IOException {
         Thread own = Thread.currentThread();
         List<Integer> applied = new ArrayList<>();
-        ShardsSideBySide.forEach(3, 1, shard -> applied.add(Thread.currentThread().equals(own) ? shard : -1));
+        ShardsSideBySide.forEach(
+                3, 1, shard -> applied.add(Thread.currentThread().equals(own) ? shard : -1));
         assertThat(applied).containsExactly(0, 1, 2);
     }
 

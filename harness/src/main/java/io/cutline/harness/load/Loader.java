@@ -96,7 +96,10 @@ public final class Loader {
             fill(
                     table,
                     Routing.EVERY_ID,
-                    Math.clamp((long) BULKS_PER_NODE * router.nodes().size(), data.profile().documents(table) >= LARGE_TABLE ? LEAST_BULKS_OF_LARGE_TABLE : 1, MOST_BULKS),
+                    Math.clamp(
+                            (long) BULKS_PER_NODE * router.nodes().size(),
+                            data.profile().documents(table) >= LARGE_TABLE ? LEAST_BULKS_OF_LARGE_TABLE : 1,
+                            MOST_BULKS),
                     count -> progress.accept(saved.addAndGet(count)));
         }
         requireFull();

@@ -1,10 +1,10 @@
 package io.cutline.server.rest;
 
-import io.cutline.server.http.Json;
-import io.cutline.ingest.WriteOutcome;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.io.SerializedString;
+import io.cutline.ingest.WriteOutcome;
 import io.cutline.metadata.IndexInfo;
+import io.cutline.server.http.Json;
 import io.cutline.shard.WriteResult;
 import java.io.IOException;
 import java.io.StringWriter;

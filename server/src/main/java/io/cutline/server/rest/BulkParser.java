@@ -1,6 +1,5 @@
 package io.cutline.server.rest;
 
-import io.cutline.shard.shape.Shape;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
@@ -10,6 +9,7 @@ import io.cutline.core.ErrorCode;
 import io.cutline.server.http.Json;
 import io.cutline.server.net.Budget;
 import io.cutline.shard.WriteResult;
+import io.cutline.shard.shape.Shape;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -95,9 +95,15 @@ final class BulkParser {
     /** @param source gives the line after this action's, without its end, or nothing if there is none */
     BulkItem item(byte[] text, int from, int to, int number, Supplier<byte[]> source) {
         for (Kind kind : kinds) {
-            Optional<String> id = kind.shape.fits(text, from, to) ? kind.shape.plainId(text, from, to) : Optional.empty();
+            Optional<String> id =
+                    kind.shape.fits(text, from, to) ? kind.shape.plainId(text, from, to) : Optional.empty();
             if (id.isPresent() && (kind.shape.hasId() || id.get().isEmpty())) {
-                return item(kind.action, kind.index, id.filter(_ -> kind.shape.hasId()), kind.conditions, sourceOf(kind.action, source));
+                return item(
+                        kind.action,
+                        kind.index,
+                        id.filter(_ -> kind.shape.hasId()),
+                        kind.conditions,
+                        sourceOf(kind.action, source));
             }
         }
         try (JsonParser line = parsers.createParser(text, from, to - from)) {
@@ -124,7 +130,9 @@ final class BulkParser {
             lessons++;
             ActionShape shape = new ActionShape(text, from, to);
             if (shape.hasId()
-                    ? shape.plainId(text, from, to).filter(id -> id.equals(header.id)).isPresent()
+                    ? shape.plainId(text, from, to)
+                            .filter(id -> id.equals(header.id))
+                            .isPresent()
                     : header.id == null) {
                 kinds.add(new Kind(shape, action, header.index, header.conditions(action)));
             }
@@ -141,7 +149,8 @@ final class BulkParser {
         }
     }
 
-    private static BulkItem item(Action action, String index, Optional<String> id, Conditions conditions, byte[] source) {
+    private static BulkItem item(
+            Action action, String index, Optional<String> id, Conditions conditions, byte[] source) {
         try {
             requireSource(action, source);
             return new BulkItem.Valid(action, index, action.toWrite(id, source, conditions));

@@ -21,7 +21,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class AppliedItemsTest {
-    private static final List<IndexInfo> INDICES = Stream.of("orders", "bücher-😀", "a\",\"_shard\":,\"_primary_term\":")
+    private static final List<IndexInfo> INDICES = Stream.of(
+                    "orders", "bücher-😀", "a\",\"_shard\":,\"_primary_term\":")
             .map(AppliedItemsTest::index)
             .toList();
     private static final List<String> IDS = List.of("7", "PO 17/a", "a\"b", "a\\b", "a\nb", "é", "😀", "x".repeat(512));
@@ -69,6 +70,12 @@ class AppliedItemsTest {
     private static IndexInfo index(String name) {
         var group = new GroupInfo(new UUID(1, 0), 0, 20, List.of("a"), List.of("a"));
         return new IndexInfo(
-                name, new UUID(0, 0), 0, true, new IndexSettings(20, name.length() % 3, 1), Mapping.EMPTY, List.of(group));
+                name,
+                new UUID(0, 0),
+                0,
+                true,
+                new IndexSettings(20, name.length() % 3, 1),
+                Mapping.EMPTY,
+                List.of(group));
     }
 }

@@ -1,6 +1,5 @@
 package io.cutline.server.rest;
 
-import java.util.SplittableRandom;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +10,7 @@ import java.io.ByteArrayInputStream;
 import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -124,7 +124,8 @@ class BulkParserTest {
                     .mapToObj(form -> forms.get(form).replace("ID", ids.get(random.nextInt(ids.size()))) + "\n")
                     .toList();
             assertThat(parse(String.join("", items)))
-                    .isEqualTo(items.stream().flatMap(item -> parse(item).stream()).toList());
+                    .isEqualTo(
+                            items.stream().flatMap(item -> parse(item).stream()).toList());
         }
     }
 

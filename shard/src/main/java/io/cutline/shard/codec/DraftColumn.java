@@ -1,16 +1,14 @@
 package io.cutline.shard.codec;
 
-import java.util.ArrayList;
-import java.util.List;
 import com.google.common.primitives.Longs;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.util.BytesRef;
-import org.apache.lucene.util.BytesRefArray;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.apache.lucene.util.BytesRefComparator;
-import org.apache.lucene.util.Counter;
 import org.apache.lucene.util.StringSorter;
 
 /** The values of one field of a {@link Draft}, each with its entry. They are all numbers, all texts, or all keywords or words. */

@@ -1,16 +1,15 @@
 package io.cutline.shard.part;
 
-import java.io.IOException;
-import io.cutline.shard.codec.EntrySink;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Mapping;
 import io.cutline.shard.Shard;
 import io.cutline.shard.Version;
+import io.cutline.shard.codec.EntrySink;
 import io.cutline.shard.column.Codes;
 import io.cutline.shard.column.ColumnCache;
 import io.cutline.shard.column.RowSet;
 import io.cutline.shard.document.Cells;
-import java.util.Iterator;
+import java.io.IOException;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
@@ -21,7 +20,6 @@ import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.lucene.index.IndexableField;
 import org.apache.lucene.util.BytesRef;
 
 /** The newest writes of a shard, in memory and readable at once. One thread appends, under the shard's write lock. */

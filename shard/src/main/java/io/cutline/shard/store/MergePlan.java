@@ -47,8 +47,8 @@ final class MergePlan {
     record Size(int entries, int needed, int ending, long elements, int bufferBytes, boolean merging) {
         boolean isWorthRewriting(int garbagePercent) {
             boolean wearsFast = (long) ending * ENTRIES_PER_ENDING.value() >= entries;
-            long percent = garbagePercent + (wearsFast ? FURTHER_GARBAGE_PERCENT : 0);
-            return 100L * (entries - needed) > percent * entries;
+            int percent = garbagePercent + (wearsFast ? FURTHER_GARBAGE_PERCENT : 0);
+            return 100L * (entries - needed) > (long) percent * entries;
         }
     }
 

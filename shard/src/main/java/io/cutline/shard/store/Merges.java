@@ -57,7 +57,12 @@ final class Merges extends FilterMergePolicy {
      * @param archiver saves those of the others that pins see
      */
     record Served(
-            FixedBitSet needed, int ending, long elements, int bufferBytes, boolean isOlder, IOConsumer<CodecReader> archiver) {}
+            FixedBitSet needed,
+            int ending,
+            long elements,
+            int bufferBytes,
+            boolean isOlder,
+            IOConsumer<CodecReader> archiver) {}
 
     /** By name. */
     private volatile Map<String, Served> served = Map.of();
@@ -126,7 +131,12 @@ final class Merges extends FilterMergePolicy {
                     busy
                             ? new MergePlan.Size(entries, 0, 0, 0, 0, true)
                             : new MergePlan.Size(
-                                    entries, kept.needed().cardinality(), canWait ? kept.ending() : 0, kept.elements(), kept.bufferBytes(), false));
+                                    entries,
+                                    kept.needed().cardinality(),
+                                    canWait ? kept.ending() : 0,
+                                    kept.elements(),
+                                    kept.bufferBytes(),
+                                    false));
         }
         MergeSpecification merges = new MergeSpecification();
         MergePlan.choose(sizes, garbagePercent, isLoading())

@@ -1,7 +1,6 @@
 package io.cutline.shard.store;
 
 import io.cutline.shard.codec.IdFinder;
-import java.util.Optional;
 import io.cutline.shard.column.PartColumns;
 import io.cutline.shard.part.Memtable;
 import io.cutline.shard.part.Newest;
@@ -10,6 +9,7 @@ import io.cutline.shard.part.Segment;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -21,7 +21,12 @@ import org.apache.lucene.util.BytesRef;
  *
  * @param greatestId of all the segments. Where ids are counted up, none of those need be asked for a new one
  */
-record View(DirectoryReader lucene, List<Segment> segments, List<Memtable> memtables, List<Part> parts, Optional<BytesRef> greatestId) {
+record View(
+        DirectoryReader lucene,
+        List<Segment> segments,
+        List<Memtable> memtables,
+        List<Part> parts,
+        Optional<BytesRef> greatestId) {
     View(DirectoryReader lucene, List<Segment> segments, List<Memtable> memtables) {
         this(lucene, segments, memtables, partsOf(segments, memtables), greatestIdOf(segments));
     }
