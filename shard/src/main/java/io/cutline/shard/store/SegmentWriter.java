@@ -249,8 +249,12 @@ final class SegmentWriter implements Closeable {
         return segment;
     }
 
-    /** Runs one merge among these segments if one is due, and says whether one has finished. See {@link Segment#needed}. */
-    boolean merge(List<Segment> served, long floorSeqNo, long expiredThroughMillis, PinnedNumbers pinned)
+    /**
+     * Runs one merge among these segments if one is due, and says whether one has finished. See {@link Segment#needed}.
+     *
+     * @param readFromSeqNo the lowest that readers may open at. The floor is lower while later writes are not flushed
+     */
+    boolean merge(List<Segment> served, long floorSeqNo, long readFromSeqNo, long expiredThroughMillis, PinnedNumbers pinned)
             throws IOException {
         Map<String, Merges.Served> known = new HashMap<>();
         long readBytes = 0;
@@ -258,13 +262,11 @@ final class SegmentWriter implements Closeable {
         for (Segment segment : served) {
             // A conversion archives nothing. A later merge of its copy does.
             long floor = segment.isOlder() ? pinned.floorFor(segment, floorSeqNo) : floorSeqNo;
-            FixedBitSet needed = segment.needed(floor, expiredThroughMillis);
-            int garbageRows = segment.rows() - needed.cardinality(0, segment.rows());
             known.put(
                     segment.name(),
                     new Merges.Served(
-                            needed,
-                            segment.endVersions().count() - garbageRows,
+                            segment.needed(floor, expiredThroughMillis),
+                            segment.endVersions().countAfter(readFromSeqNo),
                             segment.mostElements(mapping()),
                             segment.readBufferBytes(),
                             segment.isOlder(),

@@ -100,6 +100,7 @@ final class Upkeep {
             boolean merged = writer.merge(
                     acquired.get().segments(),
                     floorOf(durable),
+                    retention.floor(),
                     durable.keptDeletes().droppedThroughMillis(),
                     pinned);
             if (merged) {
