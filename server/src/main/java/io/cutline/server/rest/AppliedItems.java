@@ -8,47 +8,40 @@ import io.cutline.server.http.Json;
 import io.cutline.shard.WriteResult;
 import java.io.IOException;
 import java.io.StringWriter;
-import java.util.IdentityHashMap;
-import java.util.Map;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
 
 /**
  * Writes a bulk's applied items as {@link BulkItems#write} would, in a third of the time. Those of one kind differ only in their ids and
  * numbers, so the rest is taken from what that wrote for the first. For one thread.
  */
 final class AppliedItems {
-    private static final int MOST_INDICES = 16;
-    private static final int EFFECTS = WriteResult.Effect.values().length;
-    private static final int KINDS = Action.values().length * EFFECTS;
+    private static final int MOST_FRAMES = 16;
 
     private static final SerializedString BEFORE_SHARD = new SerializedString("\",\"_shard\":");
     private static final SerializedString BEFORE_VERSION = new SerializedString(",\"_version\":");
     private static final SerializedString BEFORE_SEQ_NO = new SerializedString(",\"_seq_no\":");
     private static final SerializedString BEFORE_TERM = new SerializedString(",\"_primary_term\":");
 
-    private record Frame(SerializedString beforeId, SerializedString afterTerm) {}
+    private record Frame(Action action, UUID index, WriteResult.Effect effect, SerializedString beforeId, SerializedString afterTerm) {}
 
-    private final Map<IndexInfo, Frame[]> frames = new IdentityHashMap<>(2);
+    private final List<Frame> frames = new ArrayList<>();
 
     /** False if it has written nothing, since the item or the generator is unusual. */
     boolean write(JsonGenerator json, Action action, String id, IndexInfo index, WriteResult.Applied result)
             throws IOException {
-        if (json.getPrettyPrinter() != null
-                || !isPlain(id)
-                || (frames.size() == MOST_INDICES && !frames.containsKey(index))) {
+        Frame frame = json.getPrettyPrinter() == null && isPlain(id) ? frameFor(action, index, result) : null;
+        if (frame == null) {
             return false;
         }
-        Frame[] byKind = frames.computeIfAbsent(index, _ -> new Frame[KINDS]);
-        int kind = action.ordinal() * EFFECTS + result.effect().ordinal();
-        if (byKind[kind] == null) {
-            byKind[kind] = frameOf(action, index, result);
-        }
-        json.writeRawValue(byKind[kind].beforeId);
+        json.writeRawValue(frame.beforeId);
         json.writeRaw(id);
         number(json, BEFORE_SHARD, index.shardOf(id));
         number(json, BEFORE_VERSION, result.version().number());
         number(json, BEFORE_SEQ_NO, result.version().seqNo());
         number(json, BEFORE_TERM, result.version().term());
-        json.writeRaw(byKind[kind].afterTerm);
+        json.writeRaw(frame.afterTerm);
         return true;
     }
 
@@ -67,6 +60,20 @@ final class AppliedItems {
         return true;
     }
 
+    /** Null if it has as many others as it looks through. */
+    private Frame frameFor(Action action, IndexInfo index, WriteResult.Applied result) throws IOException {
+        for (Frame frame : frames) {
+            if (frame.action == action && frame.effect == result.effect() && frame.index.equals(index.uuid())) {
+                return frame;
+            }
+        }
+        if (frames.size() == MOST_FRAMES) {
+            return null;
+        }
+        frames.add(frameOf(action, index, result));
+        return frames.getLast();
+    }
+
     private static Frame frameOf(Action action, IndexInfo index, WriteResult.Applied result) throws IOException {
         StringWriter text = new StringWriter();
         try (JsonGenerator json = Json.MAPPER.createGenerator(text)) {
@@ -74,7 +81,7 @@ final class AppliedItems {
         }
         String item = text.toString();
         int term = item.lastIndexOf(BEFORE_TERM.getValue());
-        return new Frame(
+        return new Frame(action, index.uuid(), result.effect(),
                 new SerializedString(item.substring(0, item.lastIndexOf(BEFORE_SHARD.getValue()))),
                 new SerializedString(item.substring(item.indexOf(',', term + 1))));
     }

@@ -71,7 +71,7 @@ class AppliedItemsTest {
         var group = new GroupInfo(new UUID(1, 0), 0, 20, List.of("a"), List.of("a"));
         return new IndexInfo(
                 name,
-                new UUID(0, 0),
+                new UUID(0, name.hashCode()),
                 0,
                 true,
                 new IndexSettings(20, name.length() % 3, 1),

@@ -53,7 +53,7 @@ final class Merges extends FilterMergePolicy {
 
     /**
      * @param needed the entries to keep
-     * @param ending how many of those are rows that have been superseded
+     * @param ending how many of those were superseded so lately that readers may still see them
      * @param archiver saves those of the others that pins see
      */
     record Served(

@@ -39,7 +39,6 @@ import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.SegmentReader;
 import org.apache.lucene.index.SnapshotDeletionPolicy;
 import org.apache.lucene.store.AlreadyClosedException;
-import org.apache.lucene.util.FixedBitSet;
 import org.apache.lucene.util.IOUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -254,7 +253,8 @@ final class SegmentWriter implements Closeable {
      *
      * @param readFromSeqNo the lowest that readers may open at. The floor is lower while later writes are not flushed
      */
-    boolean merge(List<Segment> served, long floorSeqNo, long readFromSeqNo, long expiredThroughMillis, PinnedNumbers pinned)
+    boolean merge(
+            List<Segment> served, long floorSeqNo, long readFromSeqNo, long expiredThroughMillis, PinnedNumbers pinned)
             throws IOException {
         Map<String, Merges.Served> known = new HashMap<>();
         long readBytes = 0;
@@ -266,7 +266,7 @@ final class SegmentWriter implements Closeable {
                     segment.name(),
                     new Merges.Served(
                             segment.needed(floor, expiredThroughMillis),
-                            segment.endVersions().countAfter(readFromSeqNo),
+                            endedAfter(segment, readFromSeqNo),
                             segment.mostElements(mapping()),
                             segment.readBufferBytes(),
                             segment.isOlder(),
@@ -282,6 +282,12 @@ final class SegmentWriter implements Closeable {
             writer.maybeMerge();
         }
         return scheduler.finished() > before;
+    }
+
+    private static int endedAfter(Segment segment, long seqNo) {
+        int[] later = {segment.endVersions().count()};
+        segment.endVersions().forEachThrough(seqNo, (_, _) -> later[0]--);
+        return later[0];
     }
 
     /** As {@link Merges#takeConverted}. */
