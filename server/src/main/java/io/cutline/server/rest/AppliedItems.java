@@ -24,7 +24,12 @@ final class AppliedItems {
     private static final SerializedString BEFORE_SEQ_NO = new SerializedString(",\"_seq_no\":");
     private static final SerializedString BEFORE_TERM = new SerializedString(",\"_primary_term\":");
 
-    private record Frame(Action action, UUID index, WriteResult.Effect effect, SerializedString beforeId, SerializedString afterTerm) {}
+    private record Frame(
+            Action action,
+            UUID index,
+            WriteResult.Effect effect,
+            SerializedString beforeId,
+            SerializedString afterTerm) {}
 
     private final List<Frame> frames = new ArrayList<>();
 
@@ -81,7 +86,10 @@ final class AppliedItems {
         }
         String item = text.toString();
         int term = item.lastIndexOf(BEFORE_TERM.getValue());
-        return new Frame(action, index.uuid(), result.effect(),
+        return new Frame(
+                action,
+                index.uuid(),
+                result.effect(),
                 new SerializedString(item.substring(0, item.lastIndexOf(BEFORE_SHARD.getValue()))),
                 new SerializedString(item.substring(item.indexOf(',', term + 1))));
     }
