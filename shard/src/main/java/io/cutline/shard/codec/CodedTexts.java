@@ -16,7 +16,7 @@ import org.apache.lucene.util.IOSupplier;
 
 /** A {@link CodeTable}, the texts' codes end to end, and the bit at which each starts. Too little text for a table stays plain. */
 final class CodedTexts implements Texts {
-    private static final int LEAST_CODED_BYTES = 4 << 10;
+    static final int LEAST_CODED_BYTES = 4 << 10;
 
     /** A source is read through a reader for each of its fields, so none keeps a wide buffer. */
     static final int MOST_KEPT_BYTES = 16 << 10;
@@ -48,6 +48,7 @@ final class CodedTexts implements Texts {
     static void write(
             IOSupplier<BinaryDocValues> values,
             List<Grain> grains,
+            int leastCodedBytes,
             IntConsumer entries,
             IndexOutput file,
             DataOutput directory)
@@ -60,7 +61,7 @@ final class CodedTexts implements Texts {
                 sample.add(place, each.binaryValue());
             }
         }
-        Writer writer = new Writer(sample, grains, file);
+        Writer writer = new Writer(sample, grains, leastCodedBytes, file);
         each = values.get();
         while (each.nextDoc() != DocIdSetIterator.NO_MORE_DOCS) {
             writer.add(each.binaryValue());
@@ -113,11 +114,11 @@ final class CodedTexts implements Texts {
         private final Numbers.Writer starts = new Numbers.Writer(packedStarts);
         private int longest;
 
-        Writer(TextSample sample, List<Grain> grains, IndexOutput file) throws IOException {
+        Writer(TextSample sample, List<Grain> grains, int leastCodedBytes, IndexOutput file) throws IOException {
             this.file = file;
             tableAt = file.getFilePointer();
             bits = new BitWriter(file);
-            if (sample.oneIn() == 1 && sample.bytes().length < LEAST_CODED_BYTES) {
+            if (sample.oneIn() == 1 && sample.length() < leastCodedBytes) {
                 encoder = null;
             } else {
                 Vocabulary vocabulary = new Vocabulary(sample, grains);

@@ -18,12 +18,17 @@ import org.apache.lucene.util.IOUtils;
 
 /** Writes a segment's one file of columns: their values, a directory of them, and where that starts. */
 final class ColumnsWriter extends DocValuesConsumer {
+    /** A small flush is soon merged, and has too few words that repeat for codes to save much. See journal/write-amplification.md. */
+    private static final int LEAST_CODED_BYTES_OF_DRAFT = 64 << 10;
+
     private final SegmentInfo segment;
     private final IndexOutput file;
     private final ByteBuffersDataOutput directory = new ByteBuffersDataOutput();
 
     /** The entries that have a value in the column being written. */
     private final FixedBitSet present;
+
+    private int leastCodedBytes = CodedTexts.LEAST_CODED_BYTES;
 
     private interface Current {
         long number() throws IOException;
@@ -48,6 +53,7 @@ final class ColumnsWriter extends DocValuesConsumer {
             super.merge(state);
             return;
         }
+        leastCodedBytes = LEAST_CODED_BYTES_OF_DRAFT;
         for (FieldInfo field : state.mergeFieldInfos) {
             switch (field.getDocValuesType()) {
                 case NUMERIC -> addNumericField(field, draft);
@@ -72,7 +78,7 @@ final class ColumnsWriter extends DocValuesConsumer {
         SortedDocValues values = from.getSorted(field);
         writeNumbers(values, values::ordValue);
         directory.writeVInt(values.getValueCount());
-        Keywords.write(values, file, directory);
+        Keywords.write(values, leastCodedBytes, file, directory);
         writePresence();
     }
 
@@ -82,9 +88,17 @@ final class ColumnsWriter extends DocValuesConsumer {
         if (field.name.equals(SegmentCodec.IDS)) {
             IdColumn.write(segment, () -> from.getBinary(field), file, directory);
             present.set(0, present.length());
+        } else if (field.name.equals(SegmentCodec.SHAPES)) {
+            CodedTexts.write(
+                    () -> from.getBinary(field),
+                    Grain.OF_SHAPES,
+                    CodedTexts.LEAST_CODED_BYTES,
+                    present::set,
+                    file,
+                    directory);
         } else {
-            var grains = field.name.equals(SegmentCodec.SHAPES) ? Grain.OF_SHAPES : Grain.OF_TEXTS;
-            CodedTexts.write(() -> from.getBinary(field), grains, present::set, file, directory);
+            CodedTexts.write(
+                    () -> from.getBinary(field), Grain.OF_TEXTS, leastCodedBytes, present::set, file, directory);
         }
         writePresence();
     }

@@ -114,7 +114,7 @@ final class IdColumn {
         if (pattern.holds()) {
             writeSerials(pattern, values.get(), file, directory);
         } else {
-            CodedTexts.write(values, Grain.OF_TEXTS, _ -> {}, file, directory);
+            CodedTexts.write(values, Grain.OF_TEXTS, CodedTexts.LEAST_CODED_BYTES, _ -> {}, file, directory);
         }
     }
 

@@ -17,7 +17,8 @@ import org.apache.lucene.util.StringHelper;
 record Keywords(CodedTexts blocks) implements Texts {
     private static final int PER_BLOCK = 8;
 
-    static void write(SortedDocValues values, IndexOutput file, DataOutput directory) throws IOException {
+    static void write(SortedDocValues values, int leastCodedBytes, IndexOutput file, DataOutput directory)
+            throws IOException {
         int count = values.getValueCount();
         Joiner joiner = new Joiner(count);
         TextSample sample = new TextSample();
@@ -26,7 +27,7 @@ record Keywords(CodedTexts blocks) implements Texts {
                 sample.add(block, joiner.join(block, values::lookupOrd));
             }
         }
-        CodedTexts.Writer writer = new CodedTexts.Writer(sample, Grain.OF_TEXTS, file);
+        CodedTexts.Writer writer = new CodedTexts.Writer(sample, Grain.OF_TEXTS, leastCodedBytes, file);
         TermsEnum inOrder = values.termsEnum();
         for (int block = 0; block * PER_BLOCK < count; block++) {
             writer.add(joiner.join(block, _ -> inOrder.next()));

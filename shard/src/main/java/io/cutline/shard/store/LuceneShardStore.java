@@ -80,15 +80,16 @@ public final class LuceneShardStore implements ShardStore {
             Background background,
             IOFunction<Path, Directory> disk) {
         ColumnCache cache = new ColumnCache(limits.pool());
+        MemtableMemory memtables = new MemtableMemory(limits);
         this.workshop = new SharedResources(
                 limits,
                 cache,
                 new PinnedReads(cache, limits.pool()),
                 new LocalNumberings(mode, cache, background::warm, this::checkTerms),
-                new MemtableMemory(limits),
+                memtables,
                 new FieldMemory(limits.pool().child(MemoryUse.FIELDS)),
                 new CodeTables(limits.pool().child(MemoryUse.SEGMENTS)),
-                new WritePace(background),
+                new WritePace(background, memtables::hasRoom),
                 new Turns(limits.pool()),
                 new Turns(limits.pool()),
                 new Turns(limits.pool()),

@@ -80,6 +80,11 @@ final class MemtableMemory {
                 : Pressure.NONE;
     }
 
+    /** Whether no memtable is flushed for the sake of the others. */
+    boolean hasRoom() {
+        return 2 * pool.usedBytes() <= pool.allowanceBytes();
+    }
+
     /** How near a shard is to having its writer wait for a flush, which it does above 1. */
     double fill(Held shard) {
         long ordinary = pool.usedBytes() - wide.heldBytes();

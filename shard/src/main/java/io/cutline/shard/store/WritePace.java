@@ -3,6 +3,7 @@ package io.cutline.shard.store;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import org.apache.lucene.util.IORunnable;
 
 /**
@@ -21,18 +22,27 @@ final class WritePace {
     private static final double FADING = 0.875;
 
     private final Background background;
+    private final BooleanSupplier hasRoom;
     private final AtomicInteger pausing = new AtomicInteger();
+    private final AtomicInteger flushing = new AtomicInteger();
     private double flushedBytes;
     private double flushNanos;
 
-    WritePace(Background background) {
+    /** @param hasRoom whether the node's memtables together are far from full. Writers may then go as fast as all the flushes under way */
+    WritePace(Background background, BooleanSupplier hasRoom) {
+        this.hasRoom = hasRoom;
         this.background = background;
     }
 
     /** Runs the flush of a memtable of this size, and notes how long it took. */
     void time(long bytes, IORunnable flush) throws IOException {
         long startNanos = background.nanoTime();
-        flush.run();
+        flushing.incrementAndGet();
+        try {
+            flush.run();
+        } finally {
+            flushing.decrementAndGet();
+        }
         flushed(bytes, background.nanoTime() - startNanos);
     }
 
@@ -53,8 +63,9 @@ final class WritePace {
         }
         int writers = pausing.incrementAndGet();
         try {
+            int flushes = hasRoom.getAsBoolean() ? Math.max(1, flushing.get()) : 1;
             double slowness = (fill - FROM_FILL) / Math.max(1 - fill, Double.MIN_NORMAL);
-            long nanos = (long) (nanosToFlush(bytes) * writers * slowness);
+            long nanos = (long) (nanosToFlush(bytes) * writers * slowness / flushes);
             background.pause(Duration.ofNanos(Math.min(nanos, LONGEST_PAUSE_NANOS)));
         } finally {
             pausing.decrementAndGet();

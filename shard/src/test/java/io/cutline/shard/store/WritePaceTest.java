@@ -58,6 +58,17 @@ class WritePaceTest {
         assertThat(one.background.pausedNanos()).isEqualTo(before);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void twoFlushesAtOnceHalveThePausesOnlyWhileTheNodeHasRoom(boolean hasRoom) throws IOException {
+        open(false);
+        var pace = new WritePace(one.background, () -> hasRoom);
+        pace.time(1000, () -> one.background.pass(2));
+        long before = one.background.pausedNanos();
+        pace.time(0, () -> pace.time(0, () -> pace.pauseAfter(100, 0.8125)));
+        assertThat(one.background.pausedNanos() - before).isEqualTo(FLUSH_NANOS / (hasRoom ? 20 : 10));
+    }
+
     private void open(boolean roomOfOneShard) throws IOException {
         long ample = 100 * ROOM_BYTES;
         MemoryPool pool = MemoryPool.withLimits(Map.of(MemoryUse.MEMTABLES, roomOfOneShard ? ample : ROOM_BYTES));
