@@ -6,8 +6,9 @@ import io.cutline.ingest.WriteOutcome;
 import io.cutline.metadata.IndexInfo;
 import io.cutline.server.http.Json;
 import io.cutline.shard.WriteResult;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.StringWriter;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -80,11 +81,11 @@ final class AppliedItems {
     }
 
     private static Frame frameOf(Action action, IndexInfo index, WriteResult.Applied result) throws IOException {
-        StringWriter text = new StringWriter();
+        ByteArrayOutputStream text = new ByteArrayOutputStream();
         try (JsonGenerator json = Json.MAPPER.createGenerator(text)) {
             BulkItems.write(json, action, index.name(), "", new WriteOutcome.InIndex(index, result));
         }
-        String item = text.toString();
+        String item = text.toString(StandardCharsets.UTF_8);
         int term = item.lastIndexOf(BEFORE_TERM.getValue());
         return new Frame(
                 action,

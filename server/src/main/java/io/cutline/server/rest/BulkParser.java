@@ -78,7 +78,7 @@ final class BulkParser {
             }
         }
         requireAny(items);
-        memory.grow(items.size() % ITEMS_PER_CHARGE * ITEM_OVERHEAD_BYTES);
+        memory.grow((long) items.size() % ITEMS_PER_CHARGE * ITEM_OVERHEAD_BYTES);
         return items;
     }
 
