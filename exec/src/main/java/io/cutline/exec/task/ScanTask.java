@@ -37,6 +37,7 @@ final class ScanTask {
     static final long PAGE_NANOS = Duration.ofSeconds(1).toNanos();
     private static final long LOOK_AT_READERS_NANOS = Duration.ofMillis(100).toNanos();
     private static final int SMALL_SLICES_PER_CORE = 8;
+    private static final int USUAL_ROW_BYTES = 64;
     private static final double MERGED_SHARE = 0.6;
     private static final int MERGE_BYTES_PER_BYTE = 6;
 
@@ -218,7 +219,7 @@ final class ScanTask {
         if (heavy && fragment.goesRowByRow()) {
             // The shares of a join arrive together. In one order they would all wait for whichever builds a column
             // first.
-            List<ShardBatch> slices = ShardBatch.of(shards, SMALL_SLICES_PER_CORE * cpu.cores());
+            List<ShardBatch> slices = ShardBatch.of(shards, smallSlicesOf(shards));
             Collections.shuffle(slices, new SplittableRandom(request.scan().hashCode()));
             return slices;
         }
@@ -228,6 +229,14 @@ final class ScanTask {
         return fragment.readsBestFirst() && !shards.isEmpty()
                 ? List.of(new ShardBatch(shards))
                 : ShardBatch.of(shards, 1);
+    }
+
+    /** Each slice of a projection looks up all the keys, and passes over the others' rows. So it takes as many shards as a page could hold. */
+    private int smallSlicesOf(List<Readers.Position> shards) {
+        int most = SMALL_SLICES_PER_CORE * cpu.cores();
+        return projected
+                ? Math.clamp(Math.ceilDiv(Readers.documentsOf(shards) * USUAL_ROW_BYTES, pageBytes), 1, most)
+                : most;
     }
 
     private void work(boolean helper) {

@@ -18,6 +18,7 @@ import io.cutline.core.memory.Memory;
 import io.cutline.core.wire.Codec;
 import io.cutline.plan.physical.ShardCursor;
 import io.cutline.plan.physical.Step;
+import io.cutline.shard.BloomFilter;
 import io.cutline.shard.ScanSpec;
 import io.cutline.shard.Scanner;
 import io.cutline.shard.Shard;
@@ -37,6 +38,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -105,6 +107,31 @@ class ScanTaskTest {
         }
     }
 
+    /** Each pass would try the filter on all the projection's keys again. */
+    @Test
+    void smallShardsShareOnePassOverAProjection() throws IOException {
+        AtomicInteger passes = new AtomicInteger();
+        Scanner counting = Reflection.newProxy(
+                Scanner.class,
+                (_, method, _) -> method.getName().equals("sharing")
+                        ? Scanner.Sharing.NODE
+                        : (Object) (long) passes.incrementAndGet());
+        var spec = new ScanSpec(List.of(KEY), Expr.TRUE, List.of(), List.of(0))
+                .withBloomPredicates(List.of(new ScanSpec.BloomPredicate(0, new BloomFilter(10))));
+        List<ShardCursor> cursors = IntStream.range(0, 16)
+                .mapToObj(shard -> ShardCursor.start(shard, -1))
+                .toList();
+
+        ScanReply.Page page = scan(
+                Reflection.newProxy(ShardStore.class, (_, _, _) -> counting),
+                false,
+                new Fragment(Fragment.Goal.ROWS, TARGET, spec, List.of()),
+                cursors);
+
+        assertThat(page.remaining()).isEmpty();
+        assertThat(passes).hasValue(1);
+    }
+
     private static List<Object> keysIn(ScanReply.Page page) {
         return page.rows().unpack(ScanReply.Rows.class).batches().stream()
                 .flatMap(rows -> IntStream.range(0, rows.rows()).mapToObj(rows.column(0)::get))
@@ -112,11 +139,16 @@ class ScanTaskTest {
     }
 
     private ScanReply.Page scan(ShardStore scanners, boolean mayDecline) throws IOException {
+        return scan(scanners, mayDecline, fragment(), START);
+    }
+
+    private ScanReply.Page scan(ShardStore scanners, boolean mayDecline, Fragment scanned, List<ShardCursor> cursors)
+            throws IOException {
         CpuScheduler cpu = new CpuScheduler(2 * BATCHES);
         var request = new ScanRequest(
                 UUID.randomUUID(),
                 Optional.empty(),
-                START,
+                cursors,
                 false,
                 60_000,
                 1,
@@ -128,9 +160,9 @@ class ScanTaskTest {
                 Optional.empty());
         try (ShardStore store = new LuceneShardStore(System::nanoTime);
                 Shard shard = store.open(folder, new ShardStore.Settings(TARGET.index(), 0, 0, 1), _ -> {});
-                Readers readers = Readers.open((_, _, _) -> Optional.of(shard), TARGET, START);
+                Readers readers = Readers.open((_, _, _) -> Optional.of(shard), TARGET, cursors);
                 Memory memory = Memory.ofNode(1L << 30)) {
-            var fragment = new OpenFragment(Packed.of(Codec.of(Fragment.class), fragment()), memory, scanners);
+            var fragment = new OpenFragment(Packed.of(Codec.of(Fragment.class), scanned), memory, scanners);
             return CompletableFuture.supplyAsync(
                             () -> new ScanTask(request, fragment, cpu, PAGE_BYTES, () -> false)
                                     .run(readers, Stopwatch.since(System.nanoTime()), true)
