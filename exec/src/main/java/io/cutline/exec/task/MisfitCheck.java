@@ -72,15 +72,15 @@ final class MisfitCheck {
     }
 
     void require(Readers readers, ShardStore store) {
-        for (Column field : dates) {
-            for (Readers.Position position : readers.opened()) {
-                store.findDoubtfulDate(
-                                target.index(), position.reader(), target.pin().isPresent(), field)
-                        .ifPresent(id -> refuseDate(id, field));
-            }
-        }
-        if (fields.isEmpty() || readers.havePassed(this)) {
+        if ((fields.isEmpty() && dates.isEmpty()) || readers.havePassed(this)) {
             return;
+        }
+        for (Column field : dates) {
+            readers.findDoubtfulDate(
+                            field,
+                            reader -> store.findDoubtfulDate(
+                                    target.index(), reader, target.pin().isPresent(), field))
+                    .ifPresent(id -> refuseDate(id, field));
         }
         for (Column field : fields) {
             readers.findMisfit(field).ifPresent(misfit -> refuse(misfit, field));

@@ -19,6 +19,7 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 
 /** The readers of one request, and the shards for which this node has none. Once open, they can be shared. */
 final class Readers implements AutoCloseable {
@@ -43,6 +44,9 @@ final class Readers implements AutoCloseable {
 
     /** The fields that have no misfit here. To ask each shard again would cost as much as opening it. */
     private final Set<Column> fitting = ConcurrentHashMap.newKeySet();
+
+    /** Likewise, those that have no doubtful date. */
+    private final Set<Column> agreeing = ConcurrentHashMap.newKeySet();
 
     private final Recent<MisfitCheck> passed = new Recent<>(32);
     private CutReaders all;
@@ -133,14 +137,24 @@ final class Readers implements AutoCloseable {
 
     /** As {@link ShardReader#findMisfit}. */
     Optional<Misfit> findMisfit(Column field) {
-        if (!fitting.contains(field)) {
-            for (Position position : opened) {
-                Optional<Misfit> found = position.reader().findMisfit(field);
+        return findOnce(field, fitting, reader -> reader.findMisfit(field));
+    }
+
+    /** As {@link io.cutline.shard.ShardStore#findDoubtfulDate}, which {@code find} asks of one shard. */
+    Optional<String> findDoubtfulDate(Column field, Function<ShardReader, Optional<String>> find) {
+        return findOnce(field, agreeing, find);
+    }
+
+    /** What no shard has at this cut, none will have later. */
+    private <T> Optional<T> findOnce(Column field, Set<Column> clean, Function<ShardReader, Optional<T>> find) {
+        if (!clean.contains(field)) {
+            for (ShardReader reader : all) {
+                Optional<T> found = find.apply(reader);
                 if (found.isPresent()) {
                     return found;
                 }
             }
-            fitting.add(field);
+            clean.add(field);
         }
         return Optional.empty();
     }

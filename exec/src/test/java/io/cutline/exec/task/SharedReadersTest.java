@@ -3,6 +3,9 @@ package io.cutline.exec.task;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
+import io.cutline.core.data.FieldType;
+import io.cutline.core.data.Mapping;
 import io.cutline.core.expr.Expr;
 import io.cutline.plan.physical.ShardCursor;
 import io.cutline.shard.ScanSpec;
@@ -15,6 +18,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -68,6 +72,24 @@ class SharedReadersTest {
         try (Readers none = shared.open(TARGET, EMPTY_SHARD)) {
             assertThat(none.refusals()).containsExactly(new ScanReply.Refusal(0, ScanReply.Reason.NO_TRUSTED_REPLICA));
         }
+    }
+
+    @Test
+    void shardsAreAskedOnceForACutWhetherADateIsDoubtful() {
+        AtomicInteger asked = new AtomicInteger();
+        ShardStore counting = Reflection.newProxy(ShardStore.class, (_, _, _) -> {
+            asked.incrementAndGet();
+            return Optional.empty();
+        });
+        var dates = new ScanSpec(
+                List.of(new Mapping.Field("at", FieldType.DATE).column()), Expr.TRUE, List.of(), List.of(0));
+        var fragment = new Fragment(Fragment.Goal.ROWS, TARGET.refusingMisfitsOf("events"), dates, List.of());
+        for (int query = 0; query < 3; query++) {
+            try (Readers readers = shared.open(TARGET, EMPTY_SHARD)) {
+                new MisfitCheck(fragment).require(readers, counting);
+            }
+        }
+        assertThat(asked).hasValue(1);
     }
 
     private long count(Readers readers) {

@@ -1,8 +1,8 @@
 package io.cutline.joinindex.build;
 
-import com.google.common.collect.Lists;
 import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.cpu.Effort;
+import io.cutline.joinindex.build.ReadMembers.Fitness;
 import io.cutline.joinindex.slab.Aids;
 import io.cutline.joinindex.slab.Loader;
 import io.cutline.joinindex.slab.LooseRows;
@@ -12,6 +12,7 @@ import io.cutline.joinindex.slab.RowName;
 import io.cutline.joinindex.slab.Sight;
 import io.cutline.joinindex.slab.Slabs;
 import io.cutline.joinindex.slab.Stored;
+import io.cutline.shard.CutReaders;
 import io.cutline.shard.Shard;
 import io.cutline.shard.ShardReader;
 import io.cutline.shard.column.ColumnCache;
@@ -36,6 +37,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -126,6 +128,32 @@ final class Projection implements AutoCloseable {
             return Optional.empty();
         }
         Fitness fitness = new Fitness(columns.get().values());
+        ReadMembers read = membersFor(readers, fitness);
+        Sight sight = read.sight();
+        Optional<Slabs.Held> held = read.numbers().isEmpty()
+                ? Optional.empty()
+                : slabs.hold(_ -> search.in(new ProjectedRows.Scope(slabs, ids(), numbers, sight, columns.get(), wanted)));
+        // Before the slabs were held, they may have been written without some of that.
+        if (held.isPresent() && !read.allServe(fitness)) {
+            held.get().close();
+            return Optional.empty();
+        }
+        return held.map(
+                found -> new ProjectedRows(found, sight, read.numbers(), read.others(), columns.get(), ids(), wanted));
+    }
+
+    /** Those that an earlier scan at this cut has found, if they serve all the readers. */
+    private ReadMembers membersFor(List<ShardReader> readers, Fitness fitness) {
+        AtomicReference<ReadMembers> kept = CutReaders.derive(readers, this, AtomicReference::new);
+        ReadMembers known = kept.get();
+        if (known == null || !known.others().isEmpty() || !known.allServe(fitness)) {
+            known = findMembers(readers, fitness);
+            kept.set(known);
+        }
+        return known;
+    }
+
+    private ReadMembers findMembers(List<ShardReader> readers, Fitness fitness) {
         List<Member> read = new ArrayList<>(readers.size());
         List<ShardReader> others = new ArrayList<>();
         long[] seqNos = {};
@@ -144,38 +172,7 @@ final class Projection implements AutoCloseable {
                 others.add(reader);
             }
         }
-        Sight sight = Sight.after(seqNos, passed);
-        Optional<Slabs.Held> held = read.isEmpty()
-                ? Optional.empty()
-                : slabs.hold(
-                        _ -> search.in(new ProjectedRows.Scope(slabs, ids(), numbers, sight, columns.get(), wanted)));
-        // Before the slabs were held, they may have been written without some of that.
-        if (held.isPresent() && !read.stream().allMatch(member -> fitness.serves(member, sight.of(member.number)))) {
-            held.get().close();
-            return Optional.empty();
-        }
-        List<Integer> theirs = Lists.transform(read, member -> member.number);
-        return held.map(found -> new ProjectedRows(found, sight, theirs, others, columns.get(), ids(), wanted));
-    }
-
-    /** Members mostly share one list of columns, which it need look through only once. */
-    private static final class Fitness {
-        private final Collection<Stored> needed;
-        private List<Stored> sufficient;
-
-        Fitness(Collection<Stored> needed) {
-            this.needed = needed;
-        }
-
-        @SuppressWarnings("ReferenceEquality")
-        boolean serves(Member member, long seqNo) {
-            if (seqNo > member.followed() || seqNo < member.floor() || member.isGone()) {
-                return false;
-            }
-            List<Stored> columns = member.columns();
-            sufficient = columns == sufficient || columns.containsAll(needed) ? columns : null;
-            return sufficient != null;
-        }
+        return new ReadMembers(read, Sight.after(seqNos, passed), others);
     }
 
     private static long[] covering(long[] seqNos, int member) {

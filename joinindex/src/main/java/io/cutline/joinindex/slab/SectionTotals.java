@@ -76,9 +76,7 @@ public final class SectionTotals {
      * @param mostGroups a section whose group would not be below this is left to be read
      */
     public Optional<Remainder> total(SlabView view, Wanted wanted, Optional<Range> range, int mostGroups) {
-        sums = view.run.table().present().stream().allMatch(sight::has)
-                ? view.run.retainSums(range.map(Range::column), columns)
-                : null;
+        sums = sight.hasAll(view.run.table().present()) ? view.run.retainSums(range.map(Range::column), columns) : null;
         if (sums == null) {
             return Optional.empty();
         }

@@ -111,6 +111,10 @@ final class EpochFile implements Closeable {
         return summary.before();
     }
 
+    KeyList keys() {
+        return summary.keys();
+    }
+
     KeyList.Keys keyOfNumber() throws IOException {
         return summary.keys().reader(file);
     }

@@ -90,6 +90,44 @@ record KeyList(long keysAt, long startsAt, int size) {
         };
     }
 
+    /** What its keys take in the file, which is a little more than their bytes. */
+    long bytes() {
+        return startsAt - keysAt;
+    }
+
+    /** A copy on the heap, for any number of threads. */
+    @SuppressWarnings("ArrayRecordComponent")
+    record Copy(byte[] bytes, int[] ends) {
+        /** A NULL key has the complement of its end. */
+        static Copy of(KeyList list, Keys keys) throws IOException {
+            byte[] bytes = new byte[Math.toIntExact(list.bytes())];
+            int[] ends = new int[list.size()];
+            for (int place = 0, end = 0; place < ends.length; place++) {
+                BytesRef key = keys.at(place);
+                if (key != null) {
+                    System.arraycopy(key.bytes, key.offset, bytes, end, key.length);
+                    end += key.length;
+                }
+                ends[place] = key == null ? ~end : end;
+            }
+            return new Copy(bytes, ends);
+        }
+
+        Keys reader() {
+            BytesRef key = new BytesRef(bytes);
+            return place -> {
+                int before = place == 0 ? 0 : ends[place - 1];
+                key.offset = before < 0 ? ~before : before;
+                key.length = ends[place] - key.offset;
+                return ends[place] < 0 ? null : key;
+            };
+        }
+
+        long heapBytes() {
+            return bytes.length + (long) Integer.BYTES * ends.length;
+        }
+    }
+
     /** For one thread. */
     interface Keys {
         /** The next call may overwrite it. */

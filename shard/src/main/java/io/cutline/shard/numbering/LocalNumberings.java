@@ -139,6 +139,11 @@ public final class LocalNumberings implements Numberings {
         proposals.await(awaited);
     }
 
+    /** For a further scan of shards that have been {@linkplain #ask asked} at this cut, and had numbers. It looks at only one. */
+    void askAgain(List<ShardReader> readers, Column key, Optional<Shape> shape) {
+        ask(forcing.isPresent() ? readers : List.of(readers.getFirst()), key, shape);
+    }
+
     private Renewal ask(ShardNumberings shard, Column key) {
         Renewal renewal = renewals.computeIfAbsent(new Keyed<>(shard, key), _ -> new Renewal(shard, key, room));
         renewal.ask();

@@ -1,6 +1,7 @@
 package io.cutline.shard.numbering;
 
 import com.google.common.collect.MapMaker;
+import io.cutline.core.knob.Knob;
 import io.cutline.shard.column.Codes;
 import io.cutline.shard.numbering.Epochs.Epoch;
 import io.cutline.shard.part.Part;
@@ -31,6 +32,7 @@ final class Numbering {
     private static final int ROWS_PER_WRITE = 3;
     private static final int KEY_BYTES_PER_WRITE = 64;
     private static final int TICKS_OF_HASHES = 60;
+    private static final Knob MOST_COPIED_BYTES = new Knob("numbering.most_copied_bytes", 128 << 10, 32);
 
     private final Epoch epoch;
     private final NumberingName name;
@@ -49,6 +51,9 @@ final class Numbering {
 
     /** Of the sorted numbers' keys. They are made for a search by key, and kept only until such searches cease. */
     private volatile int[] hashes = {};
+
+    /** The sorted numbers' keys, if they are few and scans have spelled some. Null otherwise. */
+    private volatile KeyList.Copy copiedKeys;
 
     /** Not its own lock, which every scan takes. */
     private final Object hashing = new Object();
@@ -288,8 +293,18 @@ final class Numbering {
 
     /** By number, for one thread. */
     KeyList.Keys keys(Tail.Seen seen) throws IOException {
-        KeyList.Keys sorted = file.keyOfNumber();
+        KeyList.Keys sorted = sortedKeys();
         return number -> number < name.sorted() ? sorted.at(number) : seen.keys()[number - name.sorted()];
+    }
+
+    /** A scan of many small shards spells a few keys of each, and would copy and check two blocks of the file for every one. */
+    private KeyList.Keys sortedKeys() throws IOException {
+        KeyList.Copy copy = copiedKeys;
+        if (copy == null && file.keys().bytes() <= MOST_COPIED_BYTES.value() && !room.isCrowded()) {
+            copy = KeyList.Copy.of(file.keys(), file.keyOfNumber());
+            copiedKeys = copy;
+        }
+        return copy == null ? file.keyOfNumber() : copy.reader();
     }
 
     int[] hashesOfSorted() {
@@ -358,6 +373,9 @@ final class Numbering {
         if (room.tick() - searchedAtTick > TICKS_OF_HASHES || room.isCrowded()) {
             hashes = new int[0];
         }
+        if (room.isCrowded()) {
+            copiedKeys = null;
+        }
         if (room.isOverdrawn()) {
             slotsByPart.clear();
         }
@@ -365,7 +383,9 @@ final class Numbering {
 
     /** What it takes of the heap, without its columns. */
     synchronized long bytes() {
+        KeyList.Copy copy = copiedKeys;
         return tail.bytes()
+                + (copy == null ? 0 : copy.heapBytes())
                 + (long) Integer.BYTES * hashes.length
                 + slotsByPart.values().stream()
                         .mapToLong(slots -> (long) Integer.BYTES * slots.length)

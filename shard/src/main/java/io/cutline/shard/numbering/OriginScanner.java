@@ -5,6 +5,7 @@ import io.cutline.core.data.Batch;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Vector;
 import io.cutline.core.memory.MemoryAccount;
+import io.cutline.shard.CutReaders;
 import io.cutline.shard.ScanSpec;
 import io.cutline.shard.ShardReader;
 import io.cutline.shard.part.PartsReader;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Filters columns in the slots' order where it can, and otherwise the shard's parts. */
 final class OriginScanner implements NumberScanner {
@@ -23,6 +25,9 @@ final class OriginScanner implements NumberScanner {
     private final PartScan scan;
     private final Optional<SlotFilter> filter;
     private final List<Column> output;
+
+    /** The selections that need the same of each shard. */
+    private record Selected(Column key, List<Column> filtered, List<Column> output) {}
 
     OriginScanner(LocalNumberings node, Column key, ScanSpec spec, PartScan scan) {
         ScanSpec plain = new ScanSpec(
@@ -41,7 +46,14 @@ final class OriginScanner implements NumberScanner {
 
     @Override
     public Selection select(List<ShardReader> readers, MemoryAccount memory) {
-        node.ask(readers, key, filter.map(some -> Shape.of(some, output, key)));
+        AtomicBoolean hasServed = CutReaders.derive(readers, new Selected(key, filtered(), output), AtomicBoolean::new);
+        boolean isFirst = !hasServed.get();
+        Optional<Shape> shape = filter.map(some -> Shape.of(some, output, key));
+        if (isFirst) {
+            node.ask(readers, key, shape);
+        } else {
+            node.askAgain(readers, key, shape);
+        }
         List<NumberedReader> numbered = new ArrayList<>();
         List<Integer> declined = new ArrayList<>();
         OutputValues values = new OutputValues(output, memory);
@@ -49,7 +61,10 @@ final class OriginScanner implements NumberScanner {
             for (ShardReader reader : readers) {
                 node.open((PartsReader) reader, key).ifPresentOrElse(numbered::add, () -> declined.add(reader.shard()));
             }
-            layOutColumns(numbered);
+            if (isFirst) {
+                layOutColumns(numbered);
+                hasServed.set(declined.isEmpty() && !readers.isEmpty());
+            }
             List<NumberSet> sets = numbered.stream().map(selector::select).toList();
             return new Selection(values.build(), sets, declined);
         } finally {

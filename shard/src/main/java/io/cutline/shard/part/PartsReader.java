@@ -67,7 +67,7 @@ public final class PartsReader implements ShardReader {
 
     /** Empty if it has no rows. */
     public Optional<MappingHistory> history() {
-        return parts().stream().findFirst().map(part -> part.history);
+        return parts().isEmpty() ? Optional.empty() : Optional.of(parts.getFirst().history);
     }
 
     public long newestSeqNo() {
