@@ -1,14 +1,17 @@
 package io.cutline.joinindex.classes;
 
+import com.google.common.math.LongMath;
 import io.cutline.shard.join.NoRoomException;
 import io.cutline.shard.numbering.ClassCode;
 import io.cutline.shard.numbering.ClassRows;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.apache.lucene.internal.hppc.IntArrayList;
 import org.apache.lucene.internal.hppc.LongIntHashMap;
 import org.apache.lucene.util.ArrayUtil;
@@ -21,6 +24,7 @@ final class ClassIds {
     static final int UNKNOWN = -1;
 
     private static final int BYTES_PER_CODE = 160;
+    private static final int COMBINATIONS_PER_CLASS = 6;
 
     /** What the lock-free readers see. The arrays may go on past the count. */
     private record Published(int count, int[][] digits, ClassCode[][] codes) {}
@@ -104,6 +108,67 @@ final class ClassIds {
             throw new NoRoomException();
         }
         return ids;
+    }
+
+    /**
+     * The same classes with ids in their order, so that what is kept by id lies together for those that a filter passes. Where most
+     * combinations of the codes occur, the others get their ids now too, since writes would soon give them ids out of order.
+     *
+     * @param newIds is given the new id of each class
+     */
+    ClassIds sorted(int[] newIds) {
+        Published known = published;
+        long combinations = 1;
+        for (int at = 0; at < columns.size(); at++) {
+            combinations = LongMath.saturatedMultiply(combinations, digits(at));
+        }
+        boolean isDense = combinations <= Math.min(most / 2, (long) COMBINATIONS_PER_CLASS * known.count());
+        List<List<ClassCode>> codes = new ArrayList<>();
+        for (int at = 0; at < columns.size(); at++) {
+            codes.add(Arrays.asList(known.codes()[at]).subList(0, digits(at)));
+        }
+        ClassIds sorted = new ClassIds(columns.size(), most);
+        if (isDense) {
+            sorted.intern(new ClassRows(codes, everyCombination(codes, (int) combinations)), (int) combinations);
+        } else {
+            int[] order = inOrder(known.count(), this::compare);
+            sorted.intern(
+                    new ClassRows(
+                            codes,
+                            Arrays.stream(known.digits())
+                                    .map(digits -> Arrays.stream(order)
+                                            .map(id -> digits[id])
+                                            .toArray())
+                                    .toList()),
+                    order.length);
+        }
+        int[] ids = sorted.intern(new ClassRows(codes, List.of(known.digits())), known.count());
+        System.arraycopy(ids, 0, newIds, 0, ids.length);
+        return sorted;
+    }
+
+    /** By column and combination, the place of its code. They come in the order of {@link #compare}. */
+    private static List<int[]> everyCombination(List<List<ClassCode>> codes, int combinations) {
+        List<int[]> places = new ArrayList<>();
+        int stride = combinations;
+        for (List<ClassCode> own : codes) {
+            int[] order = inOrder(own.size(), Comparator.comparing(own::get));
+            int[] column = new int[combinations];
+            stride /= Math.max(1, order.length);
+            for (int row = 0; row < combinations; row++) {
+                column[row] = order[row / stride % order.length];
+            }
+            places.add(column);
+        }
+        return places;
+    }
+
+    private static int[] inOrder(int count, Comparator<Integer> order) {
+        return IntStream.range(0, count)
+                .boxed()
+                .sorted(order)
+                .mapToInt(Integer::intValue)
+                .toArray();
     }
 
     private static void add(int id, OfColumn column, int digit) {

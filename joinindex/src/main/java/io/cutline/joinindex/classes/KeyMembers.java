@@ -110,6 +110,21 @@ final class KeyMembers {
         pages[id >>> PAGE_BITS].setRelease(id % PAGE_SIZE, entry);
     }
 
+    /** Gives each class another id. Only before any other thread has seen it. */
+    void renumber(int[] newIds) {
+        for (AtomicIntegerArray page : entries) {
+            for (int at = 0; at < PAGE_SIZE; at++) {
+                int entry = page.getPlain(at);
+                if (entry > 0) {
+                    page.setPlain(at, newIds[entry - 1] + 1);
+                } else if (entry < 0) {
+                    int[] all = list(entry);
+                    Arrays.setAll(all, member -> newIds[all[member]]);
+                }
+            }
+        }
+    }
+
     long bytes() {
         return (long) Integer.BYTES * keys() + (long) BYTES_PER_LIST * listCount;
     }

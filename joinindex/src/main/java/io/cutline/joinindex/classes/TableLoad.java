@@ -66,7 +66,10 @@ final class TableLoad {
                 }
             }
         }
-        return Optional.of(new ClassTable(subject, host.ids(), classes, members, seqNos, host.tick()));
+        int[] newIds = new int[classes.count()];
+        ClassIds sorted = classes.sorted(newIds);
+        members.renumber(newIds);
+        return Optional.of(new ClassTable(subject, host.ids(), sorted, members, seqNos, host.tick()));
     }
 
     /** A shard has given no more numbers than it has had writes. */
