@@ -362,7 +362,9 @@ final class ScanStage implements Stage<Packed> {
             long usualNanos = (long) (request.cursors().size() * tracker().nanosPerShard());
             long usefulNanos = small ? Math.min(work.cpuNanos(), usualNanos) : work.cpuNanos();
             long lostNanos = Math.max(0, tookNanos - usefulNanos);
-            peer.delayed(team, lostNanos);
+            // A query that makes its own page has waited for its core before it asked.
+            boolean isOwn = !small && to.node().equals(exchanges.transport.self());
+            peer.delayed(team, isOwn ? Math.max(lostNanos, work.queue().lightNanos()) : lostNanos);
             if (to.relay()) {
                 if (small) {
                     peer.queued(Math.max(0, tookNanos - work.busyNanos()));

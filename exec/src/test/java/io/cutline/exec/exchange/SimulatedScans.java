@@ -86,6 +86,9 @@ final class SimulatedScans {
     /** How many more requests a worker takes {@link #coldness} longer over, as one does that has just started. */
     final Map<String, Integer> coldRequests = new HashMap<>();
 
+    /** How many requests nodes have made of themselves. */
+    int ownRequests;
+
     Duration coldness = Duration.ofMillis(80);
     /** The chance that a worker stops after each row, and that it has dropped a fragment that it kept. */
     double fickleness;
@@ -218,7 +221,10 @@ final class SimulatedScans {
         node.serve(WorkerCalls.RELEASE, (_, _) -> CompletableFuture.completedFuture(Rpc.Empty.INSTANCE));
         Memory own = Memory.ofNode(Long.MAX_VALUE);
         relayMemory.put(name, own);
-        localWorkers.put(name, request -> handler.handle(name, request));
+        localWorkers.put(name, request -> {
+            ownRequests++;
+            return handler.handle(name, request);
+        });
         ExchangeManager exchanges = startExchanges(node);
         if (!branching.equals(Branching.FLAT)) {
             new Relay(exchanges, localWorkers.get(name), node, own::part, relayPageBytes).serve();

@@ -187,9 +187,13 @@ public final class Peer {
     public synchronized double waitNanos(Team team, long nowNanos) {
         Load load = loadOf(team);
         double lastingNanos = timings.get().areSparing() ? Math.min(queue.nanos(nowNanos), SHORT_WAIT_NANOS) : 0;
+        // A node has most of its open requests with itself, and cannot see those that others have with themselves. If
+        // it counted its
+        // own, equally busy nodes would swap their work.
+        int ahead = node.equals(transport.self()) && !timings.get().areSparing() ? 0 : load.openRequests;
         return Math.max(load.delay.nanos(nowNanos), lastingNanos)
                 + (nowNanos - askedNanos.orElse(nowNanos))
-                + load.openRequests * NANOS_PER_OPEN_REQUEST
+                + ahead * NANOS_PER_OPEN_REQUEST
                 + load.openWorkNanos;
     }
 
