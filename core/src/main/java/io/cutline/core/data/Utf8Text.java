@@ -98,6 +98,17 @@ public final class Utf8Text {
                 && Arrays.equals(bytes, starts[row], starts[row + 1], bytes, starts[other], starts[other + 1]);
     }
 
+    /** The {@link String#hashCode} of a row that is not NULL. For ASCII it makes no string. */
+    public int stringHash(int row) {
+        int hash = 0;
+        int all = 0;
+        for (int at = starts[row], end = starts[row + 1]; at < end; at++) {
+            hash = 31 * hash + bytes[at];
+            all |= bytes[at];
+        }
+        return all >= 0 ? hash : get(row).hashCode();
+    }
+
     /** Of a row's length and its first and last few bytes. It suits only a cache, where collisions cost nothing. */
     int quickHash(int row) {
         int length = length(row);

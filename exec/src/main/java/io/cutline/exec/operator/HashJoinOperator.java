@@ -21,8 +21,12 @@ final class HashJoinOperator extends Operator {
     private final Optional<Evaluator> residual;
     private final boolean tracksTable;
     private final boolean[] tableMatched;
-    private final int[] inputRows;
-    private final int[] tableRows;
+    private final int mostPairs;
+
+    /** The pairs to try next. Most joins have few, or need none listed, so these grow. */
+    private int[] inputRows = {};
+
+    private int[] tableRows = {};
     private final Scratch scratch;
     private final Candidates candidates;
 
@@ -37,8 +41,7 @@ final class HashJoinOperator extends Operator {
         this.step = step;
         this.context = context;
         this.table = table;
-        inputRows = new int[Batch.targetRows(step.types().size() + table.width())];
-        tableRows = new int[inputRows.length];
+        mostPairs = Batch.targetRows(step.types().size() + table.width());
         scratch = new Scratch(context.account());
         residual =
                 Optional.of(step.residual()).filter(e -> !e.equals(Expr.TRUE)).map(Evaluator::compile);
@@ -66,7 +69,7 @@ final class HashJoinOperator extends Operator {
                 return false;
             }
         }
-        return firstMatches.length <= inputRows.length;
+        return firstMatches.length <= mostPairs;
     }
 
     /** Hands on the pairs, if they are output, and says which of the input's rows matched. */
@@ -120,9 +123,13 @@ final class HashJoinOperator extends Operator {
             int row = rows[i];
             int match = candidates.first(row);
             for (int tried = 0; match >= 0 && tried < most; match = candidates.next(row, match), tried++) {
+                if (count == inputRows.length) {
+                    inputRows = Arrays.copyOf(inputRows, Math.min(mostPairs, 2 * (count + rows.length)));
+                    tableRows = Arrays.copyOf(tableRows, inputRows.length);
+                }
                 inputRows[count] = row;
                 tableRows[count++] = match;
-                if (count == inputRows.length) {
+                if (count == mostPairs) {
                     settle(input, count, inputMatched);
                     count = 0;
                     if (!wanted || (oneMatchSettlesRow && inputMatched[row])) {

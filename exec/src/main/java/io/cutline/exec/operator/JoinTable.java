@@ -7,6 +7,7 @@ import io.cutline.core.data.LongVector;
 import io.cutline.core.data.ObjectVector;
 import io.cutline.core.data.TextDictionary;
 import io.cutline.core.data.Type;
+import io.cutline.core.data.Utf8Text;
 import io.cutline.core.data.Vector;
 import io.cutline.core.wire.BitPacking;
 import io.cutline.core.wire.Codec;
@@ -119,7 +120,9 @@ public final class JoinTable extends InMemoryTable {
 
         CodedText coded = codedKey(keyRows);
         CodeIndex byCode = coded == null ? null : new CodeIndex(rows.rows());
-        KeyIndex byValue = coded == null ? new KeyIndex(Batches.types(keyRows), rows.rows()) : null;
+        Utf8Text utf8 = keys.size() == 1 ? ObjectVector.utf8Of(keyRows.column(0)) : null;
+        Utf8Index byBytes = utf8 == null ? null : new Utf8Index(keyRows.column(0), utf8);
+        KeyIndex byValue = coded == null && utf8 == null ? new KeyIndex(Batches.types(keyRows), rows.rows()) : null;
         int[] first = new int[rows.rows()];
         int keyCount = 0;
         for (int from = 0; from < rows.rows(); from += Batch.TARGET_ROWS) {
@@ -127,9 +130,9 @@ public final class JoinTable extends InMemoryTable {
             int[] picked = matchable(rows, keys, from, Math.min(rows.rows(), from + Batch.TARGET_ROWS));
             int[] found = coded != null
                     ? byCode.add(coded.codes(), picked)
-                    : byValue.add(keyRows.gather(picked, picked.length));
+                    : byBytes != null ? byBytes.add(picked) : byValue.add(keyRows.gather(picked, picked.length));
             for (int i = 0; i < picked.length; i++) {
-                int head = coded != null ? found[i] : found[i] < keyCount ? first[found[i]] : picked[i];
+                int head = byValue == null ? found[i] : found[i] < keyCount ? first[found[i]] : picked[i];
                 if (head == picked[i]) {
                     first[keyCount++] = head;
                 } else {
@@ -139,11 +142,20 @@ public final class JoinTable extends InMemoryTable {
             }
         }
         Chains chains = new Chains(rows, keyColumns, Arrays.copyOf(first, keyCount), next);
-        return new JoinTable(chains, bytes, coded != null ? finderOf(byCode) : finderOf(byValue, chains.first()));
+        return new JoinTable(
+                chains,
+                bytes,
+                coded != null
+                        ? finderOf(byCode)
+                        : byBytes != null ? finderOf(byBytes) : finderOf(byValue, chains.first()));
     }
 
     private static Function<Batch, int[]> finderOf(CodeIndex index) {
         return keys -> index.find(ObjectVector.codesOf(keys.column(0)).codes());
+    }
+
+    private static Function<Batch, int[]> finderOf(Utf8Index index) {
+        return keys -> Repeats.numbers(keys, some -> index.find(some.column(0)));
     }
 
     /** @param first the first row of each of the index's keys */

@@ -9,6 +9,7 @@ import io.cutline.core.data.ObjectVector;
 import io.cutline.core.data.SqlArray;
 import io.cutline.core.data.TextDictionary;
 import io.cutline.core.data.Type;
+import io.cutline.core.data.Utf8Text;
 import io.cutline.core.data.Vector;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -175,6 +176,13 @@ public final class Values {
             for (int row = 0; row < codes.length; row++) {
                 hashes[row] = hashes[row] * 31
                         + (codes[row] == TextDictionary.NONE ? NULL_HASH : mix(dictionary.hash(codes[row])));
+            }
+            return;
+        }
+        Utf8Text utf8 = ObjectVector.utf8Of(vector);
+        if (utf8 != null) {
+            for (int row = 0; row < utf8.rows(); row++) {
+                hashes[row] = hashes[row] * 31 + (utf8.isNull(row) ? NULL_HASH : mix(utf8.stringHash(row)));
             }
             return;
         }
