@@ -18,6 +18,9 @@ final class ClassCounts {
 
     private int[] counts = {};
 
+    /** The last census of some shards of which this one is the first. Null before there has been one. */
+    volatile NodeCensus lastOfNode;
+
     /** What the counts are of. */
     private Tail.Seen counted;
 

@@ -1,5 +1,6 @@
 package io.cutline.shard.numbering;
 
+import java.lang.ref.WeakReference;
 import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.VectorBuilder;
@@ -153,6 +154,17 @@ final class RecentChanges {
         if (Arrays.stream(sizes).map(ClassCounts::widthFor).sum() > MOST_COUNTED_BITS) {
             return Optional.empty();
         }
+        List<NodeCensus.OfShard> counted = new ArrayList<>(shards.size());
+        shards.forEach(shard -> counted.add(new NodeCensus.OfShard(new WeakReference<>(shard.numbering()), shard.seen())));
+        ClassCounts first = countsOf.apply(shards.getFirst().numbering());
+        ClassCensus census = Optional.ofNullable(first.lastOfNode)
+                .flatMap(last -> last.movedTo(counted, coded, sizes))
+                .orElseGet(() -> addUp(coded, sizes, countsOf));
+        first.lastOfNode = new NodeCensus(census, counted, List.copyOf(coded));
+        return Optional.of(census);
+    }
+
+    private ClassCensus addUp(List<Coded> coded, int[] sizes, Function<Numbering, ClassCounts> countsOf) {
         ClassCensus census =
                 new ClassCensus(sizes, new long[Arrays.stream(sizes).reduce(1, Math::multiplyExact)]);
         for (int position = 0; position < shards.size(); position++) {
@@ -165,7 +177,7 @@ final class RecentChanges {
             OfShard shard = shards.get(position);
             countsOf.apply(shard.numbering()).addTo(census.rows(), census.offsetsOf(shared), own, shard.seen());
         }
-        return Optional.of(census);
+        return census;
     }
 
     /**
