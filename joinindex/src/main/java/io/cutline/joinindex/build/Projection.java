@@ -132,7 +132,8 @@ final class Projection implements AutoCloseable {
         Sight sight = read.sight();
         Optional<Slabs.Held> held = read.numbers().isEmpty()
                 ? Optional.empty()
-                : slabs.hold(_ -> search.in(new ProjectedRows.Scope(slabs, ids(), numbers, sight, columns.get(), wanted)));
+                : slabs.hold(
+                        _ -> search.in(new ProjectedRows.Scope(slabs, ids(), numbers, sight, columns.get(), wanted)));
         // Before the slabs were held, they may have been written without some of that.
         if (held.isPresent() && !read.allServe(fitness)) {
             held.get().close();

@@ -45,7 +45,9 @@ record NodeCensus(ClassCensus census, List<OfShard> shards, List<Coded> coded) {
     private boolean leadsTo(int position, OfShard later, List<Coded> laterCoded) {
         OfShard own = shards.get(position);
         Numbering numbering = own.numbering().get();
-        if (numbering == null || !later.numbering().refersTo(numbering) || later.seen().writes() < own.seen().writes()) {
+        if (numbering == null
+                || !later.numbering().refersTo(numbering)
+                || later.seen().writes() < own.seen().writes()) {
             return false;
         }
         for (int column = 0; column < coded.size(); column++) {
@@ -64,7 +66,8 @@ record NodeCensus(ClassCensus census, List<OfShard> shards, List<Coded> coded) {
         int place = 0;
         for (int column = 0; column < sizes.length; column++) {
             Coded codes = coded.get(column);
-            place = place * sizes[column] + codes.shared()[position][codes.own()[position].planes().get(slot)];
+            place = place * sizes[column]
+                    + codes.shared()[position][codes.own()[position].planes().get(slot)];
         }
         return place;
     }

@@ -1,12 +1,12 @@
 package io.cutline.shard.numbering;
 
-import java.lang.ref.WeakReference;
 import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.VectorBuilder;
 import io.cutline.shard.numbering.OrderedColumns.Ordered;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -155,7 +155,8 @@ final class RecentChanges {
             return Optional.empty();
         }
         List<NodeCensus.OfShard> counted = new ArrayList<>(shards.size());
-        shards.forEach(shard -> counted.add(new NodeCensus.OfShard(new WeakReference<>(shard.numbering()), shard.seen())));
+        shards.forEach(
+                shard -> counted.add(new NodeCensus.OfShard(new WeakReference<>(shard.numbering()), shard.seen())));
         ClassCounts first = countsOf.apply(shards.getFirst().numbering());
         ClassCensus census = Optional.ofNullable(first.lastOfNode)
                 .flatMap(last -> last.movedTo(counted, coded, sizes))
