@@ -1,5 +1,7 @@
 package io.cutline.joinindex.slab;
 
+import io.cutline.shard.join.NoRoomException;
+import java.util.Set;
 import com.google.common.collect.Iterables;
 import io.cutline.core.memory.ChildPool;
 import io.cutline.shard.column.Codes;
@@ -16,13 +18,8 @@ import java.util.stream.Stream;
  * and where those lie, and a bit marks each slot's first row. It never changes, but for the columns and {@link Aids} that one thread may add.
  */
 final class Run {
-    private static final int ROWS_AT_ONCE = 1024;
-
     /** Sums leave one part in this many of the pool for rewriting slabs. Beyond that they are empty until the next run. */
     private static final int SPARE_SHARE = 8;
-
-    /** Each row's home by a {@link Link}, plus one, and its zone among the {@link HomeZones}. 0 says nothing, since a key may get its home later. */
-    record LinkedHomes(BitFields homes, MemorySegment zones, NativeMemory memory) {}
 
     /** Stands for it and its columns, without holding it. */
     volatile Object identity = new Object();
@@ -240,38 +237,34 @@ final class Run {
     }
 
     private LinkedHomes follow(Link link, ChildPool pool, Runnable checkpoint) {
-        NativeMemory own = new NativeMemory(pool, 0);
         LinkedHomes earlier = links.keySet().stream()
                 .filter(link::succeeds)
                 .findAny()
                 .map(this::retain)
                 .orElse(null);
         try (NativeMemory _ = earlier == null ? null : earlier.memory()) {
-            var writer = new BitFields.Writer(table.size(), Integer.SIZE, own);
-            MemorySegment zones = own.allocate(HomeZones.bytesFor(table.size()));
-            int[] rows = new int[ROWS_AT_ONCE];
-            long[] homes = new long[ROWS_AT_ONCE];
-            for (int from = 0; from < table.size(); from += ROWS_AT_ONCE) {
-                checkpoint.run();
-                int count = Math.min(ROWS_AT_ONCE, table.size() - from);
-                for (int i = 0; i < count; i++) {
-                    rows[i] = from + i;
+            LinkedHomes.Source source = earlier == null
+                    ? (rows, count, into) -> link.readHomes(table, rows, count, into)
+                    : earlier.inheritedBy(link);
+            return LinkedHomes.of(link, table.size(), source, pool, checkpoint);
+        }
+    }
+
+    /**
+     * Takes over the homes that the run before it has by some links, as far as there is room. Nothing reads it yet.
+     *
+     * @param oldRows by row, which of the other's it is, or -1
+     */
+    void carryLinks(Run old, int[] oldRows, Set<Link> wanted, ChildPool pool, Runnable checkpoint) {
+        for (Link link : wanted) {
+            LinkedHomes earlier = table.codes(link.column()) == null ? null : old.retain(link);
+            if (earlier != null) {
+                try (NativeMemory _ = earlier.memory()) {
+                    links.put(link, LinkedHomes.of(link, table.size(), earlier.carriedTo(link, table, oldRows), pool, checkpoint));
+                } catch (NoRoomException _) {
+                    return;
                 }
-                if (earlier == null) {
-                    link.readHomes(table, rows, count, homes);
-                } else {
-                    earlier.homes().read(rows, count, homes, 0);
-                    link.inherit(homes, count);
-                }
-                for (int i = 0; i < count; i++) {
-                    writer.add(homes[i] + 1);
-                }
-                link.zones.write(homes, count, from, zones);
             }
-            return new LinkedHomes(writer.finish(), zones, own);
-        } catch (RuntimeException | Error e) {
-            own.close();
-            throw e;
         }
     }
 

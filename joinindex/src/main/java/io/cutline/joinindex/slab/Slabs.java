@@ -25,38 +25,6 @@ import org.apache.lucene.util.ArrayUtil;
  * time, except that several may rewrite different slabs as they {@linkplain #load load} them.
  */
 public final class Slabs implements AutoCloseable {
-    /** A slab is worn once it could take in one write for this many rows. */
-    private static final int ROWS_PER_WRITE = 8;
-
-    private static final int FEW_WRITES = 256;
-
-    /** Every scan passes over the tail, so beyond this many writes a slab allows only one for {@link #ROWS_PER_FURTHER_WRITE}. */
-    private static final int MANY_WRITES = 8192;
-
-    private static final int ROWS_PER_FURTHER_WRITE = 256;
-
-    /** That holds only while merging takes no more than about a tenth of a core. */
-    private static final int ROWS_MERGED_PER_ROUND = 1 << 18;
-
-    /** Its slots are sorted again once one in this many is out of order or, if it has not rested, one in a few. */
-    private static final int SLOTS_PER_WORN = 128;
-
-    private static final int FEW_SLOTS_PER_WORN = 4;
-
-    /** A burst that leaves so many, and one more in this many, slows every scan too much to wait for a rest. */
-    private static final int MANY_WORN_SLOTS = 2048;
-
-    private static final int SLOTS_PER_WORN_IN_BURST = 64;
-    private static final Knob FEW_WORN_SLOTS = new Knob("slabs.few_worn_slots", 64, 1);
-
-    /** Whatever the shares above, a slab is written afresh once that costs no more than scans have lost to its disorder. */
-    private static final Knob DETOURS_PER_ROW = new Knob("slabs.detours_per_row", 16, 1);
-
-    private static final Knob ROWS_OF_ANY_REWRITE = new Knob("slabs.rows_of_any_rewrite", 1 << 14, 1);
-
-    /** It leaves a hole and a pointer, which a scan pays more for than for a row. */
-    private static final int WRITES_PER_WORN_SLOT = 8;
-
     /** Keys stop moving into a slab until it has been merged, once their rows take one part in this many of the budget for columns. */
     private static final int MOVED_SHARE = 32;
 
@@ -236,11 +204,7 @@ public final class Slabs implements AutoCloseable {
                     return false;
                 }
                 views[slab] = view;
-                slabs.get(slab)
-                        .detours
-                        .addAndGet(disorderOf(slab, view)
-                                * sought.of(slab).members()
-                                / Math.max(1, homes.slots(slab).size()));
+                policyOf(slab, view).noteScan(sought.of(slab).members());
             }
         }
         return true;
@@ -261,46 +225,18 @@ public final class Slabs implements AutoCloseable {
     /** Whether a slab has columns or members that it should not, or has had enough writes or changes of class to repay a new run. */
     public boolean isDue(int number, Rewrite rewrite) {
         Slab slab = slabs.get(number);
-        SlabView view = slab.view();
-        int rows = view.run.table().size();
-        boolean rested =
-                rewrite.urgent() || (long) (round - slab.firstRound) * ROWS_MERGED_PER_ROUND >= (long) rows * count();
-        int allowed = FEW_WRITES
-                + Math.min(rows / ROWS_PER_WRITE, rested ? MANY_WRITES + rows / ROWS_PER_FURTHER_WRITE : rows);
-        int slots = homes.slots(number).size();
-        int worn = rested
-                ? slots / SLOTS_PER_WORN
-                : Math.min(slots / FEW_SLOTS_PER_WORN, MANY_WORN_SLOTS + slots / SLOTS_PER_WORN_IN_BURST);
-        return homes.wear(number) >= FEW_WORN_SLOTS.value() + worn
-                || (hasCostRewrites(slab, 1) && isMendable(number, view, rewrite))
-                || !slab.columns().equals(rewrite.columns())
+        return !slab.columns().equals(rewrite.columns())
                 || hasStrangers(slab, rewrite.settled())
-                || (view.writes() >= allowed
-                        && view.writesThrough(rewrite.settled()) >= Math.max(allowed, view.writes() / 4));
+                || policyOf(number, slab.view()).isDue((round - slab.firstRound) / (double) count(), rewrite);
     }
 
-    /** In writes. */
-    private long disorderOf(int number, SlabView view) {
-        return view.writes() + (long) WRITES_PER_WORN_SLOT * homes.wear(number);
-    }
-
-    /** Whether its disorder has cost scans as much as so many new runs would have. */
-    private static boolean hasCostRewrites(Slab slab, int rewrites) {
-        return slab.detours.get()
-                >= (long) rewrites
-                        * DETOURS_PER_ROW.value()
-                        * (slab.run().table().size() + ROWS_OF_ANY_REWRITE.value());
-    }
-
-    /** Whether a new run would end most of its disorder. */
-    private boolean isMendable(int number, SlabView view, Rewrite rewrite) {
-        long disorder = disorderOf(number, view);
-        return disorder >= FEW_WRITES && 2L * (view.writes() - view.writesThrough(rewrite.settled())) <= disorder;
+    private RewritePolicy policyOf(int number, SlabView view) {
+        return new RewritePolicy(slabs.get(number), view, homes.slots(number).size(), homes.wear(number));
     }
 
     /** Whether some slab has long been worth rewriting. Then the cores are busy because it has not been, and it must not wait for them. */
     public boolean isCostly() {
-        return written().anyMatch(slab -> hasCostRewrites(slab, 2));
+        return written().anyMatch(slab -> RewritePolicy.hasCostRewrites(slab, 2));
     }
 
     private synchronized boolean hasStrangers(Slab slab, Sight members) {
@@ -343,8 +279,8 @@ public final class Slabs implements AutoCloseable {
         SlabView view = old == null ? null : old.view();
         long heapBytes = borrowFor((loader == null ? 0 : loader.rows(number)) + rowsOf(number));
         Run run;
-        try {
-            List<Picked> sources = new ArrayList<>();
+ int[] oldRows;
+ try { List<Picked> sources = new ArrayList<>();
             if (view != null) {
                 IntUnaryOperator moves = movesOf(number, relayout);
                 int[] tailSlots = Arrays.copyOf(view.tail.keys(), view.tail.size());
@@ -352,14 +288,17 @@ public final class Slabs implements AutoCloseable {
                 sources.add(pickSettled(view.tail, tailSlots, view.tailEnds, moves, rewrite));
             }
             sources.addAll(loader == null ? List.of() : loader.picked(number));
-            run = new RunWriter(sources, rewrite.checkpoint()).write(rewrite.columns(), pool);
+            var writer = new RunWriter(sources, rewrite.checkpoint());
+ run = writer.write(rewrite.columns(), pool);
+ oldRows = view == null ? null : writer.takeRowsOfFirstSource();
         } finally {
             cache.takeBack(heapBytes);
         }
         try {
-            tryAdd(
-                    rewrite.aids(),
-                    run,
+ if (view != null) {
+ run.carryLinks(view.run, oldRows, rewrite.aids().links(), pool, rewrite.checkpoint());
+ }
+ tryAdd( rewrite.aids(), run,
                     relayout == null ? homes.cells(number) : Optional.of(relayout.cells()),
                     rewrite.checkpoint());
         } catch (RuntimeException | Error e) {

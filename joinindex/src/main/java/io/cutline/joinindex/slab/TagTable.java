@@ -99,7 +99,7 @@ public final class TagTable {
         return zones.isEmpty()
                 ? Optional.empty()
                 : Optional.of((words, masks, count) -> {
-                    Run.LinkedHomes linked = view.run.retain(link);
+                    LinkedHomes linked = view.run.retain(link);
                     if (linked != null) {
                         try (NativeMemory _ = linked.memory()) {
                             HomeZones.keep(zones.getAsLong(), linked.zones(), words, masks, count);
@@ -182,7 +182,7 @@ public final class TagTable {
             }
             return 1;
         }
-        Run.LinkedHomes linked = slab.run.retain(link);
+        LinkedHomes linked = slab.run.retain(link);
         if (linked == null) {
             link.readHomes(source, rows, count, into);
             return 0;

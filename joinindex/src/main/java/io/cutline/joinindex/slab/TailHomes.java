@@ -2,7 +2,7 @@ package io.cutline.joinindex.slab;
 
 import org.apache.lucene.util.ArrayUtil;
 
-/** The home of each row of a tail by one {@link Link}, as {@link Run.LinkedHomes} has a run's. Scans bring it up to date. Thread-safe. */
+/** The home of each row of a tail by one {@link Link}, as {@link LinkedHomes} has a run's. Scans bring it up to date. Thread-safe. */
 final class TailHomes {
     private static final int ROWS_AT_ONCE = 1024;
 
