@@ -35,6 +35,8 @@ CPU-ms a query at e3577a30, each kind alone just after a minute of writes. They 
 | Six bit planes of the zone of that home (`HomeZones`), and loops that do not wait on their own stores | Two rows in three were listed and looked up only to be dropped | `threeway` on a worker from 25 to 19, in runs where the other kinds got 8% slower. It takes 0.75 bytes a row |
 | A few numbers are encoded without a bitmap | Each shard's set of three numbers cleared 100 kB | 1.0 of `top`, and 0.15 each of `latest` and `buyer` |
 | A slab is rewritten once its disorder has cost scans as much as that will, and then without waiting for idle cores | The shares were fixed, whether a slab was read a hundred times a second or never | not measured by itself |
+| A new run takes over its rows' homes in further joins, and skips the keys whose bounds it would not raise | To look each buyer up again was a fifth of a rewrite | not measured by itself |
+| A count of the members with no rows does not list them | The coordinator wrote a place for each of a million | a fifth of what was left of `idle`, by its profile |
 | Names are laid out by number after a 32nd of them has been read, and not an eighth | A stored name costs 13 µs | 1.3 of `latest`, four times as soon |
 
 `HomeZones` is the study's "code in each row", without its classes. A zone is only a range of homes, and the test only spares rows, so nothing in it can be stale. A member that has left its class makes its old zone worth reading.
@@ -45,3 +47,10 @@ So an origin that changes evenly gains nothing until its link is renewed, and th
 - **Reading every cell's class in turn** was meant to replace the hash, and cost as much: 0.5 to 0.9 CPU-ms for any set. We had expected a country to lie in a few slabs. But after a restart the keys that have changed are listed where they lie, so every slab has a few of every country.
   Only the cells that came since a slab was sorted are read in turn now.
 - **A bound that the morsels of a sort share.** The fragment shares one already.
+
+## Tests
+
+`ClassLayoutTest` now also holds sets of numbers and the zones of tails against plain loops, while the origin is renumbered, and reads tails both ways. `HomeZonesTest` is new.
+Bugs were put in one at a time. It failed 6 of 16 seeds if a key's partner outlives a change of class, 15 if a change of bounds is not noted, and 16 if ceilings ignore the tail. Two tests of whole joins failed if a new run takes the wrong rows' homes.
+
+`ClassConditionsTest` has the four conditions on which classes are still keys pushed down: the filter is evaluated at each query's cut, the set expands to exactly its keys, workers cannot tell equal filters apart and send no row, and it can all be dropped.

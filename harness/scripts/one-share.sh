@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Times one node's share of Harborline on this machine: some real-size shards of orders, against all its suppliers and buyers.
-# Usage: one-share.sh DIR [ORDER_SHARDS [NODES [HEAP]]]. The defaults need about 100 GB of memory. See docs/internals/benchmark.md.
+# Usage: one-share.sh DIR [ORDER_SHARDS [NODES [HEAP]]]. The defaults need about 100 GB of memory.
+# PROFILE=half has half the suppliers and buyers. See docs/internals/benchmark.md.
 set -uo pipefail
 cd "$(dirname "${BASH_SOURCE[0]}")/../.." || exit
 . bin/jdk.sh

@@ -153,6 +153,15 @@ record Members(Batch values, List<NumberSet> sets, int[] codeBases, Optional<Cla
         }
     }
 
+    /** Hands on so many members that have no values, for a sink that does not read their places. */
+    static void emitAny(long count, Context context, Sink sink) {
+        Batch some = tagged(new Batch(0, List.of()), new long[(int) Math.min(count, Batch.TARGET_ROWS)]);
+        boolean wanted = true;
+        for (long left = count; left > 0 && wanted; left -= some.rows()) {
+            wanted = context.emit(left >= some.rows() ? some : some.slice(0, (int) left), sink);
+        }
+    }
+
     private Batch at(long[] places, int firstPlace, int[] codes, int base) {
         if (codes == null) {
             return tagged(new Batch(places.length, List.of()), places);

@@ -24,6 +24,7 @@ import io.cutline.plan.physical.Step;
 import io.cutline.shard.join.IndexJoin;
 import io.cutline.shard.numbering.NumberSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -291,8 +292,26 @@ final class NumberedJoinRun {
     private void emitExisting(NumberedJoin.Existence existence, Members members, Context context, Sink out) {
         long[] matched = matched(members, context);
         Sink sink = context.open(existence.steps(), out);
-        members.emitByPlace(word -> existence.keepsMatched() ? matched[word] : ~matched[word], context, sink);
+        if (members.values().columns().isEmpty()
+                && !existence.steps().isEmpty()
+                && readsNothing(existence.steps().getFirst())) {
+            long withRows = Arrays.stream(matched).map(Long::bitCount).sum();
+            Members.emitAny(existence.keepsMatched() ? withRows : members.size() - withRows, context, sink);
+        } else {
+            members.emitByPlace(word -> existence.keepsMatched() ? matched[word] : ~matched[word], context, sink);
+        }
         sink.finish();
+    }
+
+    /** Whether it needs only to know how many rows there are. */
+    private static boolean readsNothing(Step step) {
+        return switch (step) {
+            case Step.Project project -> project.columns().isEmpty();
+            case Step.Aggregate aggregate ->
+                aggregate.groupBy().isEmpty()
+                        && Lists.all(aggregate.calls(), call -> call.columns().isEmpty() && call.filter() < 0);
+            default -> false;
+        };
     }
 
     /** Runs some steps on the rows that join these members, and finishes the sink. */

@@ -149,38 +149,39 @@ public final class HighestValues {
         PackedColumn values = run.table().codes(column);
         int[] slotOfRow = values == null ? new int[0] : run.slots();
         int[] highestRows = new int[SLOTS_AT_ONCE];
- int[] fetched = new int[SLOTS_AT_ONCE];
+        int[] fetched = new int[SLOTS_AT_ONCE];
         for (int row = 0; row < slotOfRow.length; ) {
             checkpoint.run();
             int count = 0;
             while (row < slotOfRow.length && count < SLOTS_AT_ONCE) {
                 int best = -1;
- long highest = Long.MIN_VALUE;
- for (int slot = slotOfRow[row]; row < slotOfRow.length && slotOfRow[row] == slot; row++) {
- long value = values.get(row);
- if (value >= highest && !values.isNull(row)) {
- best = row;
- highest = value;
- }
- }
+                long highest = Long.MIN_VALUE;
+                for (int slot = slotOfRow[row]; row < slotOfRow.length && slotOfRow[row] == slot; row++) {
+                    long value = values.get(row);
+                    if (value >= highest && !values.isNull(row)) {
+                        best = row;
+                        highest = value;
+                    }
+                }
                 highestRows[count] = best;
                 count += best >= 0 && !slots.vacated.has(slotOfRow[best]) ? 1 : 0;
             }
             // The cache misses are taken where they overlap, and before writes have to wait.
- int[] known = bounds;
- for (int i = 0; i < count; i++) {
- int id = slots.id(slotOfRow[highestRows[i]]);
- fetched[i] = id < known.length ? known[id] : 0;
- }
- synchronized (lock) {
- for (int i = 0; i < count; i++) {
+            int[] known = bounds;
+            for (int i = 0; i < count; i++) {
+                int id = slots.id(slotOfRow[highestRows[i]]);
+                fetched[i] = id < known.length ? known[id] : 0;
+            }
+            synchronized (lock) {
+                for (int i = 0; i < count; i++) {
                     int best = highestRows[i];
                     int grade = gradeOf(values.get(best));
- // Its upper bound can only have risen since. To miss a lower one that has just been cleared costs only time.
- if ((fetched[i] & TOP_GRADE) >= grade) {
- continue;
- }
- boolean isSure = !slab.runEnds.isMarked(best)
+                    // Its upper bound can only have risen since. To miss a lower one that has just been cleared costs
+                    // only time.
+                    if ((fetched[i] & TOP_GRADE) >= grade) {
+                        continue;
+                    }
+                    boolean isSure = !slab.runEnds.isMarked(best)
                             && members.get(RowName.member(run.table().name(best)));
                     raise(slots.id(slotOfRow[best]), grade, isSure ? grade : 0);
                 }

@@ -1,15 +1,15 @@
 package io.cutline.joinindex.slab;
 
-import io.cutline.shard.join.NoRoomException;
-import java.util.Set;
 import com.google.common.collect.Iterables;
 import io.cutline.core.memory.ChildPool;
 import io.cutline.shard.column.Codes;
+import io.cutline.shard.join.NoRoomException;
 import java.lang.foreign.MemorySegment;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 
@@ -260,7 +260,10 @@ final class Run {
             LinkedHomes earlier = table.codes(link.column()) == null ? null : old.retain(link);
             if (earlier != null) {
                 try (NativeMemory _ = earlier.memory()) {
-                    links.put(link, LinkedHomes.of(link, table.size(), earlier.carriedTo(link, table, oldRows), pool, checkpoint));
+                    links.put(
+                            link,
+                            LinkedHomes.of(
+                                    link, table.size(), earlier.carriedTo(link, table, oldRows), pool, checkpoint));
                 } catch (NoRoomException _) {
                     return;
                 }

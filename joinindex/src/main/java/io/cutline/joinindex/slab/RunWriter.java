@@ -47,13 +47,13 @@ final class RunWriter extends IntroSorter {
     }
 
     /** By row of the run that it has written, which row of the first source that is, or -1. It is given once. */
- int[] takeRowsOfFirstSource() {
- Picked first = sources.getFirst();
- Arrays.setAll(order, row -> order[row] < first.count() ? first.rows()[order[row]] : -1);
- return order;
- }
+    int[] takeRowsOfFirstSource() {
+        Picked first = sources.getFirst();
+        Arrays.setAll(order, row -> order[row] < first.count() ? first.rows()[order[row]] : -1);
+        return order;
+    }
 
- /** Where each slot of some whole blocks starts, and then where the last ends. */
+    /** Where each slot of some whole blocks starts, and then where the last ends. */
     private int[] countBySlot() {
         int highest = -1;
         for (Picked picked : sources) {

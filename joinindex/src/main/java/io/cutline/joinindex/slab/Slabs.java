@@ -1,6 +1,5 @@
 package io.cutline.joinindex.slab;
 
-import io.cutline.core.knob.Knob;
 import io.cutline.core.memory.ChildPool;
 import io.cutline.shard.column.ColumnCache;
 import io.cutline.shard.join.KeyIds;
@@ -279,8 +278,9 @@ public final class Slabs implements AutoCloseable {
         SlabView view = old == null ? null : old.view();
         long heapBytes = borrowFor((loader == null ? 0 : loader.rows(number)) + rowsOf(number));
         Run run;
- int[] oldRows;
- try { List<Picked> sources = new ArrayList<>();
+        int[] oldRows;
+        try {
+            List<Picked> sources = new ArrayList<>();
             if (view != null) {
                 IntUnaryOperator moves = movesOf(number, relayout);
                 int[] tailSlots = Arrays.copyOf(view.tail.keys(), view.tail.size());
@@ -289,16 +289,18 @@ public final class Slabs implements AutoCloseable {
             }
             sources.addAll(loader == null ? List.of() : loader.picked(number));
             var writer = new RunWriter(sources, rewrite.checkpoint());
- run = writer.write(rewrite.columns(), pool);
- oldRows = view == null ? null : writer.takeRowsOfFirstSource();
+            run = writer.write(rewrite.columns(), pool);
+            oldRows = view == null ? null : writer.takeRowsOfFirstSource();
         } finally {
             cache.takeBack(heapBytes);
         }
         try {
- if (view != null) {
- run.carryLinks(view.run, oldRows, rewrite.aids().links(), pool, rewrite.checkpoint());
- }
- tryAdd( rewrite.aids(), run,
+            if (view != null) {
+                run.carryLinks(view.run, oldRows, rewrite.aids().links(), pool, rewrite.checkpoint());
+            }
+            tryAdd(
+                    rewrite.aids(),
+                    run,
                     relayout == null ? homes.cells(number) : Optional.of(relayout.cells()),
                     rewrite.checkpoint());
         } catch (RuntimeException | Error e) {
