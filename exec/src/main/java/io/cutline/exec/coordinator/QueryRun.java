@@ -390,10 +390,9 @@ final class QueryRun implements Execution, OutputBuffer.Owner, IdleHolder {
         private boolean answer(Batch rows) {
             answering = true;
             coordinator.tries().leave(this);
-            long bytes = history == null ? 0 : rows.sizeInBytes();
-            answeredBytes += bytes;
+            answeredBytes += history == null ? 0 : rows.sizeInBytes();
             if (waiting != null) {
-                waiting.add(rows, bytes);
+                waiting.add(rows, rows.heldBytes());
                 return true;
             }
             // A query that goes at its reader's pace gives up its place, or open cursors could stop all others.

@@ -57,6 +57,7 @@ final class WaitingRows {
         return bytes <= MOST_BYTES.value() / MARGIN && cpuNanos <= LONGEST_NANOS / MARGIN;
     }
 
+    /** @param bytes what they take as they are held, which for short text is a quarter of what its strings would */
     void add(Batch rows, long bytes) {
         if (isEmpty()) {
             sinceNanos = nanoTime.getAsLong();
@@ -85,7 +86,12 @@ final class WaitingRows {
     }
 
     boolean fitOutputAtOnce() {
-        return spool == null && OutputBuffer.takesAtOnce(batches.size(), memory.used());
+        // Their text may have been spelled out since they came.
+        long bytes = 0;
+        for (Batch rows : batches) {
+            bytes += rows.sizeInBytes();
+        }
+        return spool == null && OutputBuffer.takesAtOnce(batches.size(), bytes);
     }
 
     void forEach(Consumer<Batch> taker) {
