@@ -205,6 +205,7 @@ Every entry is listed below by subject, with the earlier or more basic ones firs
 - [The whole of Harborline, with three replicas](the-whole.md)
 - [Where the time goes](where-the-time-goes.md)
 - [`standard` got slower](standard-after-the-new-layout.md)
+- [Where a join's time goes on the reference set-up](a-join-on-the-reference.md)
 
 ## Many nodes
 

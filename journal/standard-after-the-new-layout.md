@@ -12,5 +12,4 @@ These are three alternate runs of each build, on a quiet machine. [The raw lines
 | offered 5,000 a second: answers a second | 2,133, 1,733, 2,070 | 1,522, 1,670, 1,926 |
 | the bulks' p99 then, ms | 185, 214, 220 | 515, 384, 291 |
 
-The cause has not been looked for. The suspects are the guests, which apply the small indices' writes on every node, the upkeep of classes and stored sums, and more code to compile in a warm-up of 40 s.
-Time each by itself, beside the writes, before adding to any of them.
+[The causes](a-join-on-the-reference.md) were found later. The suspects were the guests, which apply the small indices' writes on every node, the upkeep of classes and stored sums, and more code to compile in a warm-up of 40 s.

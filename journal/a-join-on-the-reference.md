@@ -1,0 +1,71 @@
+# Where a join's time goes on the reference set-up
+
+## The problem
+
+[`standard` got slower](standard-after-the-new-layout.md) than 09c368c4, and nobody knew why. The target is 5,000 joins a second, and 3.5 and 13 ms at 300 a second.
+
+Two kinds of run were used. The *reference* is six nodes on 24 cores of a quiet machine, beside 20,000 writes a second, with a sampling profiler attached: three runs before the changes, and three after.
+The *pair* is two nodes on five cores of a machine at a load of 100 to 200, beside 3,000 to 6,000 writes a second. Trust its shares and counts, and none of its times within a third.
+
+## The causes
+
+| cause | how it showed | what was done |
+| --- | --- | --- |
+| A scan with a Bloom filter had eight slices for each core. Each tried the filter on all the projection's keys, and dropped the other slices' rows | Over half of `buyer`'s CPU on the pair. A guest has all 64 shards, so it made 64 passes | A slice of a projection takes as many shards as a page could hold. A `buyer` of 15,000 rows went from 63 ms to 28 |
+| The check for doubtful dates asked every shard in every query, through a stream | 2 to 3% of all CPU on the reference | Once for a cut and a field: 0.4% |
+| A node counted each of its open requests against itself, but could not see those that its twins had with themselves | 1.6 to 1.8 calls a join at saturation, where 1.15 are made at 300 a second | It goes by its own queue: 1.35 calls, of which 0.11 are hedges |
+| A slab is sorted again once one slot in 128 is out of order. A sixtieth of `standard`'s suppliers change each second, so that is always | Building took 10% of all CPU at 300 joins a second | See [the layout](layout-by-classes.md) |
+| 60,000 keys have about as many classes, whose ids were in order of arrival | 7% of a join on the pair, in cache misses for each class | Ids are sorted at the load, and dense combinations get theirs at once |
+| A brief statement starts over if its rows outgrow 4 MB, and short text counted as strings | By reading: at 25,000 rows of `buyer` | Rows count as they are held |
+
+**The suspects were mostly wrong.** Guests and programs were in use: 1.15 calls a join, and nine plans in ten reused. Ending a statement, with its accounting, is about 1% of a join.
+Of the pair's samples in queries, 98% were in fully compiled code once it had run for four minutes.
+
+## What each change gains
+
+These are shares of the query threads' time on the pair, before the change. Only the first two were measured again by themselves.
+
+| change | before | after |
+| --- | ---: | ---: |
+| one pass over a projection: all scans by keys | 12 to 16% | 7% |
+| sorted classes: finding those that pass | 2.2% | 1.3% |
+| a projection's members, found once for a cut | 3% | |
+| small epochs' keys on the heap, and a numbering's columns checked once for a cut | 3% | |
+| the census moved by the writes since the last cut | 1.6% | |
+| a table on UTF-8 keys that makes no strings, in a `buyer` of 15,000 rows | 22% | |
+
+In a simulation of two sets of three nodes with 60 clients, a node read its own replica for 65% of its scans, and now for all. With one core each and long queues it was 73% and is 77%.
+**It costs something where one node coordinates everything:** that node keeps more of its work, and the simulation ended 9% fewer scans.
+
+## Where the time goes now
+
+On the reference at 300 joins a second, from [the queries' timelines](../docs/operating/monitoring.md), in ms. Each scan counts by its slowest request. The host withheld 8% of the CPU in this run.
+
+| | the middle half | from p98 to p99.7 |
+| --- | ---: | ---: |
+| admission and planning | 0.3 | 0.9 |
+| scans of small indices, nearly all on the coordinator | 1.4 | 3.1 |
+| scans of orders | 2.0 | 6.8 |
+| on the way | 0.8 | 2.9 |
+| the coordinator, between and after its scans | 1.35 | 7.2 |
+| **in the engine** | **5.8** | **20.9** |
+| the share that are `buyer` | 7% | 47% |
+| the share that met a collection on one of their nodes | 0.2% | 26% |
+
+The client sees 1.7 ms more at the median. At saturation the query threads have 54 to 58% of the cores, or 4.4 to 5.7 CPU-ms a join, where they had 7.0. Compilers still have 11% after a minute and a half.
+An estimate of the hardware's limit is 0.8 CPU-ms, and 5,000 a second need about 3.
+
+## What stands in the way
+
+**The profile is flat.** On the pair, kernels were 38% of a join. Of the rest no method of ours but the write to a socket had over 1.3%. A join allocates 1.8 MB, and the reference's cores have 512 kB of their own.
+One more call costs about 0.55 CPU-ms in encoding, sockets and threads, and 0.25 more to open the join index. So trimming will not give the factor that is left. It takes a join that runs far less code.
+
+**The p99 cannot be 13 ms while collections take 17.** Each node pauses every three seconds.
+
+## Tried and left
+
+- A young generation from 5% and a goal of 6 ms, in one run: pauses of 8.9 ms, a p99 of 21.9 against 25.4 and 27.5, and no fewer joins at saturation, though nodes then paused 2.5 times as long in all.
+  It undoes the floor that [floods of writes needed](crowded-nodes.md), and those were not run.
+- Hedges use their whole budget at saturation, a tenth of the calls, and gain nothing there. They were left, since the same budget serves faults.
+- A tenth of the plans are made again at 300 a second, probably because `suppliers` has a write for every fourth document in 15 s.
+- Not built: one numbering and one index of words for a node, bound scanners kept for a cut, and handwritten codecs. On the pair they could gain at most 7%, 2% and 6% of a join.
