@@ -54,7 +54,10 @@ public final class BenchCommand implements Callable<Integer> {
     @Spec
     CommandSpec spec;
 
-    @Option(names = "--profile", paramLabel = "NAME", description = "small, standard, large, explosion, slice, half or full.")
+    @Option(
+            names = "--profile",
+            paramLabel = "NAME",
+            description = "small, standard, large, explosion, slice, half or full.")
     Profile profile = Profile.STANDARD;
 
     @Option(
