@@ -192,7 +192,8 @@ final class LeaderSearch {
 
     MembershipTimeouts pace() {
         ClusterState state = view.state();
-        boolean isAhead = state.nodes().size() <= MembershipTimeouts.CROWD && isInAThrong();
+        boolean listsFew = state.nodes().size() <= MembershipTimeouts.CROWD || (!view.hasJoined() && isGuided());
+        boolean isAhead = listsFew && isInAThrong();
         return isAhead && !isVoter() ? MembershipTimeouts.inAThrong() : MembershipTimeouts.of(state);
     }
 
@@ -299,7 +300,7 @@ final class LeaderSearch {
         }
         if (hadState && hasTimedOut(askedNanos)) {
             silent = Optional.of(node);
-        } else if (view.hasJoined() && hasTimedOut(toldNanos)) {
+        } else if (view.hasJoined() && hasTimedOut(toldNanos) && !leavesItToDelegates()) {
             sendWordThrough(node);
         }
         // Go on from the node that missed: coming straight back to it may cost another timeout.
@@ -325,15 +326,25 @@ final class LeaderSearch {
 
     /** Delegates bound what the voters get, so there is then no turn to wait for. */
     private Duration turnAfter(int silent) {
-        return delegates().isEmpty() ? pace().turnOf(self.name(), silent) : pace().hold();
+        return delegates().isEmpty() ? pace().turnOf(self.name(), silent) : pace().hold().multipliedBy(silent > 1 ? 2 : 1);
     }
 
     /** One broken link must not cost this node its lease, or keep it from joining. */
     private boolean needsAWayRound() {
+        if (leavesItToDelegates()) {
+            return false;
+        }
         if (waitsItsTurn() || (isInACrowd() && !view.hasJoined())) {
             return itsMissesInARow >= SILENCES_OF_A_BROKEN_LINK;
         }
         return view.hasJoined() ? isLeaseRunningOut() : silences >= SILENCES_OF_A_BROKEN_LINK;
+    }
+
+    /** They have other ways to a voter, so its silence says that it is swamped, and pings would keep it so. */
+    private boolean leavesItToDelegates() {
+        List<String> delegates = delegates();
+        boolean isUrgent = isLeaseRunningOut() && writeLease.isHeld() && !isGuided();
+        return !delegates.isEmpty() && !isUrgent && (isGuided() || !delegates.contains(self.name()));
     }
 
     /** Whether the voters may be too busy for this node's pings, and those of many like it. */

@@ -159,7 +159,10 @@ final class MetadataLeader {
             releaseSpreads();
         }
         Held held = held(() -> replica.state().version() > poll.held().version(), Duration.ofMillis(poll.holdMillis()));
-        if (!answer(held, now)) {
+        if (poll.holdMillis() == 0) {
+            // It came in a bundle, and its answer is no message of its own. In the queue it would hold up all the others.
+            held.releaseIfDue(now);
+        } else if (!answer(held, now)) {
             polls.add(held);
         }
         CompletableFuture<Boolean> confirmation =
