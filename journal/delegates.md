@@ -38,10 +38,12 @@ Only the last design was built. These were weighed on paper.
 | guides that are not voters | collapse. The leader got 105 bundles a second, most of them nearly empty |
 | a bundle waits for the last one's answer | collapse. The first hundred had a state of a small cluster, and so greeted and pinged as in one |
 | whoever has guides counts as one of a crowd, whatever its state says | a second term. Callers left two guides for the direct way, and the leader spent its time on their connections |
-| ten tries through guides before the direct way | **half had joined after 15 s, and nine in ten after 20, in the first term.** The last took 46 |
-| no turns to wait for beside delegates | LASTROW |
+| ten tries through guides before the direct way | half had joined after 15 s, in the first term, and the last after 46 |
+| no turns to wait for beside delegates | three terms, and 69 s. A failed bundle had stopped its delegate for good, and once that was mended the leader got all the polls. Those that timed out pinged the voters |
+| no pings beside delegates, and no queue at the leader for polls in a bundle | **half had joined after 13 s, nine in ten after 15, and the last after 22, in the first term.** The 552 groups had cuts 50 s later, against 58 |
 
 The first wrong guess was that bundles would be enough. **What swamps a small voter is connections,** at three calls each, and every fallback opened one.
+The second was that the leader's old limit of 600 answers a second did no harm. A bundle waited there for its last poll, its callers asked again, and the queue never emptied, on a leader that was a fifth busy. Groups then failed to start in time, and were replaced.
 
 ## Also found, by reading and timing at this size
 
@@ -64,11 +66,16 @@ It requires that no lease outlasts its state, and that every state is one that t
 Its first judge was wrong. It dated a version by its commit, and in one seed of 40 the leader had yet to hear of that. It now goes by when a voter applied it.
 
 A dead, paused, slow or cut-off delegate costs no other node its lease or its place in the list. Nor does a leader that reaches only one delegate. Below wire level 9 nobody uses delegates.
+The stopped delegate got past all that, since nodes fell back on the direct way. `CrowdTest` caught it, and `BundlesTest` now does.
+
+`step.sh rehearse` ran 26 real processes that claimed one core each, and started together, with `-Dtests.knob=metadata.delegates_above=6`. They bore all five faults, no request failed, and 355 of 355 answers were right. The machine was saturated by other work, so its times say nothing.
 
 ## The price, and what is left
 
 - A node that polls through a delegate hears of a change up to 2.5 s late if it takes queries, and otherwise 4.5. Requests still wait 8 s for it.
 - With over 100 nodes that take queries, each change has some queries wait up to half a second for the state.
 - A small node with an empty folder may wait 6 s longer if the one seed that it greets is silent.
-- While hundreds join, a few are listed as down for a moment. In one simulated run an index that was placed just then took 128 s to open, and not 21, perhaps because the model cannot move a replica. The scripts now wait for eight quiet seconds.
+- While hundreds join, a few may be listed as down for a moment. The scripts wait for eight quiet seconds before they place an index.
+- The simulated leader has no idle time while they join, and is 60 to 95% busy while the groups open. Killed just after that, with every node cold, it left cuts 5.8 s old.
+- The simulated seeds have founded the cluster before the others start. Only the rehearsal began before that.
 - The assembler is still on the leader, and is about a third of its calls.

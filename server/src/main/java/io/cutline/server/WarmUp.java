@@ -105,7 +105,7 @@ final class WarmUp implements AutoCloseable {
 
     private void warmUp(ClusterNode cluster, List<String> seeds, Runnable openEarly) {
         List<Samples> ofOpenNodes = seeds.stream()
-                .limit(SEEDS_ASKED)
+                .limit(cluster.mayAskSeeds(ASK_TIMEOUT) ? SEEDS_ASKED : 0)
                 .map(seed -> cluster.transport()
                         .callAddress(seed, QueryReplay.RECENT, Rpc.Empty.INSTANCE, ASK_TIMEOUT)
                         .handle((samples, _) -> Optional.ofNullable(samples)))

@@ -326,7 +326,9 @@ final class LeaderSearch {
 
     /** Delegates bound what the voters get, so there is then no turn to wait for. */
     private Duration turnAfter(int silent) {
-        return delegates().isEmpty() ? pace().turnOf(self.name(), silent) : pace().hold().multipliedBy(silent > 1 ? 2 : 1);
+        return delegates().isEmpty()
+                ? pace().turnOf(self.name(), silent)
+                : pace().hold().multipliedBy(silent > 1 ? 2 : 1);
     }
 
     /** One broken link must not cost this node its lease, or keep it from joining. */

@@ -160,7 +160,8 @@ final class MetadataLeader {
         }
         Held held = held(() -> replica.state().version() > poll.held().version(), Duration.ofMillis(poll.holdMillis()));
         if (poll.holdMillis() == 0) {
-            // It came in a bundle, and its answer is no message of its own. In the queue it would hold up all the others.
+            // It came in a bundle, and its answer is no message of its own. In the queue it would hold up all the
+            // others.
             held.releaseIfDue(now);
         } else if (!answer(held, now)) {
             polls.add(held);

@@ -15,8 +15,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -168,6 +172,31 @@ class DelegatesSimulationTest {
     private static boolean anyLosesItsLease(DelegatesWorld world, List<String> nodes) {
         return world.sim.runUntil(
                 () -> !nodes.stream().allMatch(node -> world.client(node).holdsLease()), Duration.ofSeconds(45));
+    }
+
+    /** A bundle is answered whole. In the leader's queue for answers, each would wait for all, be sent again, and lengthen it. */
+    @Test
+    void pollsThatAreNotHeldWaitInNoQueue() {
+        DelegatesWorld world = few(1, Bug.NONE);
+        var poll = new MetadataCalls.Poll(
+                world.client("n5").self(),
+                MetadataCalls.Stamp.NONE,
+                0,
+                Set.of(),
+                0,
+                false,
+                Optional.empty(),
+                Optional.empty(),
+                Set.of(),
+                Map.of(),
+                Set.of());
+        List<CompletableFuture<MetadataCalls.Answer>> answers = Stream.generate(
+                        () -> world.process("n5").call("n0", MetadataCalls.POLL, poll, Duration.ofSeconds(5)))
+                .limit(1000)
+                .toList();
+        world.sim.run(MetadataLeader.TICK.multipliedBy(2));
+
+        assertThat(answers).allMatch(CompletableFuture::isDone).noneMatch(CompletableFuture::isCompletedExceptionally);
     }
 
     @Test
