@@ -77,7 +77,7 @@ final class Snapshots implements Runnable {
         JsonNode listed = ended(path);
         note("requests for one", !made.ok() || isSuccess(listed), name + " was acknowledged, and is " + listed);
         if (isSuccess(listed)) {
-            last.ifPresent(this::delete);
+            last.ifPresent(this::purge);
             last = Optional.of(path);
             until(() -> restore(name), reply -> reply.ok() || reply.body().contains("already_exists"));
             for (int i = 0; i < READS_OF_A_COPY; i++) {
@@ -93,7 +93,7 @@ final class Snapshots implements Runnable {
         }
         Reads.BOTH.indices().forEach(index -> delete("/" + name + "_" + index));
         if (!isSuccess(listed)) {
-            delete(path);
+            purge(path);
         }
     }
 
@@ -139,8 +139,12 @@ final class Snapshots implements Runnable {
         }
     }
 
+    private void purge(String snapshot) {
+        delete(snapshot + "?purge");
+    }
+
     private void delete(String path) {
-        until(() -> send("DELETE", path + "?purge", ""), reply -> reply.ok() || reply.status() == NOT_FOUND);
+        until(() -> send("DELETE", path, ""), reply -> reply.ok() || reply.status() == NOT_FOUND);
     }
 
     private Response until(Supplier<Response> request, Predicate<Response> isFinal) {
