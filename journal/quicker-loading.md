@@ -51,3 +51,34 @@ One shard waits for its one flush at a time, so it loads a tenth sooner. The gai
 
 **`GET` was left,** at 17 µs in that shard, 10 for a supplier and 1,200 by the clock when cold. We had meant to keep the blocks' heads on the heap. But a head costs three times as much as the value that is read
 next, so we take the cost to be that of first touching the page, which would only move.
+
+## One large node
+
+`slice` took 235 s on 24 cores, and kept three busy. **The first cause was the benchmark's loader,** which had three bulks under way for each node and waited for their answers. It now has at least twelve for a large table.
+With that loader and the same server, 6.5 cores were busy. The second cause was that a group's log is applied by one thread.
+
+The shares are of one node's CPU, from one profile each on four busy cores, before and after.
+
+| change | before, % | after |
+| --- | ---: | ---: |
+| an action line of a known shape is compared and not parsed, lines end by eight bytes at a time, and items are charged 32 at once | 8.1 | 3.1 |
+| an applied item's reply is a frame with its id and numbers put in | 5.9 | 2.7 |
+| one bound on the ids of all segments, in place of up to 48 | 2.2 | under 0.5 |
+| a flush hands values to the draft without Lucene's fields, and its texts are read in place | 35 | 33 |
+| twelve bulks under way: the collector copies more | 4.5 | 10 |
+
+**The flush was a wrong guess.** The objects for fields stood out in the profile, but most of their time was the wait for the document's bytes, which only moved.
+
+- **An entry of 1,024 writes or more is applied by several threads,** a shard at a time. A commit already records each shard's place in the log, so a crash may fall between any of them.
+- **Writers were paced as if one flush ran,** while four did. Those pauses were at least a fifth of the applying thread's time, on starved cores. While the node's memtables have room, the pace now goes by all flushes under way.
+
+Three alternate runs on a quiet machine, with 24 cores for one untrained node, and the new loader for both. Each was ended after 75 s. The second build lacks the change of pace.
+
+| | e3577a30 | with the rest |
+| --- | --- | --- |
+| documents a second | 311,000, 342,000, 346,000 | 414,000, 442,000, 465,000 |
+| documents a CPU-second | 48,500, 51,800, 51,700 | 59,600, 61,300, 64,500 |
+
+**The aims, 90,000 a CPU-second and 50 s, are missed.** A document still takes 16 CPU-µs: about 4.5 in its flush, 2.3 to be applied, 2.1 in HTTP, 1.6 in merges, 1.5 on its way to the log, and 1 each for the collector and the compiler.
+No method has over 3%. A write is about ten objects, which five threads touch in turn, and each word is split and hashed for its postings, again for its code, and again in a merge.
+The aims need a bulk that stays bytes from the socket to the memtable, and merges that copy codes.
