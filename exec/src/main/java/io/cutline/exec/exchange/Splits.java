@@ -52,7 +52,10 @@ final class Splits {
         int fanOut = branching.under(timings).fanOut();
         boolean few = onRelay ? tasks <= fanOut : Math.min(splits.size(), chain.nodes()) <= branching.treeAbove();
         if (!few) {
-            int count = Math.max(2, new Tree(fanOut).width(tasks));
+            // A small coordinator's queue is most of the slowest joins' time, so it leaves to its relays all that it
+            // can.
+            Tree tree = new Tree(fanOut);
+            int count = Math.max(2, timings.areSparing() && !onRelay ? tree.leastWidthAtTop(tasks) : tree.width(tasks));
             return ranges(job.index(), splits, count, timings.areSparing() || job.byJoinIndex());
         }
         int sets = setsAmong(splits);

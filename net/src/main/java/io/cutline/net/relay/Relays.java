@@ -8,10 +8,12 @@ import io.cutline.core.rpc.Transport;
 import io.cutline.core.wire.Tag;
 import io.cutline.metadata.ClusterState;
 import io.cutline.metadata.MetadataView;
+import io.cutline.metadata.Timings;
 import io.cutline.net.health.PeerHealth;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +44,9 @@ public final class Relays {
 
     private static final Duration REVIEW_EVERY = Duration.ofMillis(250);
 
+    /** With more of them, too many ways across the grid would be closed. */
+    private static final int NODES_PER_EXCUSED_COORDINATOR = 12;
+
     /** {@code hops} is how many more relays it may pass: nodes with different lists could send it in circles. */
     record Parcel(String to, String rpc, byte[] request, long timeoutMillis, int hops) {}
 
@@ -71,6 +76,7 @@ public final class Relays {
     private final BadWays badWays = new BadWays();
     private long gridVersion = -1;
     private Grid grid;
+    private Set<String> excused = Set.of();
 
     /** Every node must name the same {@code carried} calls. */
     public Relays(
@@ -194,15 +200,30 @@ public final class Relays {
                                 && !health.isBacklogged(hop, destination));
     }
 
-    /** Among small nodes, the metadata's voters have enough to do. */
     private boolean mayRelay(String node) {
-        return !health.timings().areSparing() || !catalog.state().metadata().isOn(node);
+        return !excused.contains(node);
+    }
+
+    /** Among small nodes the metadata's voters have enough to do, and so have those that take queries, if they are few. */
+    private static Set<String> excusedIn(ClusterState state) {
+        Set<String> nodes = new HashSet<>();
+        if (Timings.of(state).areSparing()) {
+            state.nodes().values().stream()
+                    .filter(node -> node.traits().coordinates())
+                    .forEach(node -> nodes.add(node.name()));
+            if (nodes.size() * NODES_PER_EXCUSED_COORDINATOR > state.nodes().size()) {
+                nodes.clear();
+            }
+            nodes.addAll(state.metadata().hosts());
+        }
+        return nodes;
     }
 
     private Grid grid() {
         ClusterState state = catalog.state();
         if (state.version() != gridVersion) {
             grid = new Grid(state.nodes().keySet(), tree);
+            excused = excusedIn(state);
             gridVersion = state.version();
         }
         return grid;

@@ -46,6 +46,11 @@ public record Tree(int fanOut) {
         return levels;
     }
 
+    /** The fewest branches at the top that need no more levels, where those below have the whole fan-out. */
+    public int leastWidthAtTop(int nodes) {
+        return Math.ceilDiv(nodes, Math.powExact(fanOut, levels(nodes) - 1));
+    }
+
     /** The least fan-out that needs no more levels. */
     public int width(int nodes) {
         int levels = levels(nodes);
