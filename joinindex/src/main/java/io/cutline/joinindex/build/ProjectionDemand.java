@@ -485,10 +485,7 @@ final class ProjectionDemand {
 
     /** Starts any work that is due, unless some is under way. */
     synchronized void schedule() {
-        pressed = large
-                && (!keeper.serves()
-                        || keeper.lagsBehindOrigin()
-                        || keeper.projection().filter(Projection::isCrowded).isPresent());
+        pressed = large && (!keeper.serves() || isUrgent());
         if (scheduled || forgotten || working.isLocked()) {
             return;
         }
@@ -499,12 +496,8 @@ final class ProjectionDemand {
         if (!builds && !keeper.isUntidy()) {
             return;
         }
-        boolean canWait = large
-                && !workshop.mode().isForced()
-                && (!builds || keeper.serves())
-                && !keeper.lagsBehindOrigin()
-                && keeper.projection().filter(Projection::isCrowded).isEmpty();
-        int threads = builds && large && !canWait ? threadsFor(rows) : 1;
+        boolean canWait = large && !workshop.mode().isForced() && (!builds || keeper.serves()) && !isUrgent();
+        int threads = (builds || keeper.lacksLinks()) && large && !canWait ? threadsFor(rows) : 1;
         scheduled = true;
         (canWait ? workshop.builders().slow() : workshop.builders().quick()).execute(() -> {
             try {
@@ -514,6 +507,15 @@ final class ProjectionDemand {
                 scheduled = false;
             }
         });
+    }
+
+    /** Whether its upkeep must not wait for idle cores, since the cores are busy for want of it. */
+    private boolean isUrgent() {
+        return keeper.lagsBehindOrigin()
+                || keeper.lacksLinks()
+                || keeper.projection()
+                        .filter(kept -> kept.isCrowded() || kept.slabs().isCostly())
+                        .isPresent();
     }
 
     private int threadsFor(long rows) {

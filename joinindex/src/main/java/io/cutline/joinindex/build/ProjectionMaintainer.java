@@ -462,16 +462,24 @@ final class ProjectionMaintainer {
         return kept.plan(List.of(), wanted.aids(), checkpoint);
     }
 
-    /** Whether it follows several epochs that the origin will soon drop, is far behind the classes or the writes, or awaits a new layout. Joins are then slow. */
+    /** Whether it follows several epochs that the origin will soon drop, is far behind the classes, or awaits a new layout. Joins are then slow. */
     boolean lagsBehindOrigin() {
         KeyOrder order = order();
         return projection()
                 .filter(kept -> kept.numbers().notFollowed(order.numberings()).size() > MOST_LAGGING_SHARDS
                         || kept.slabs().homes().lagsBy(order, MOST_LAGGING_CHANGES)
-                        || kept.slabs().isCostly()
                         || (workshop.tick() >= layoutKeptUntilTick
                                 && kept.slabs().homes().isScatteredFor(order)))
                 .isPresent();
+    }
+
+    /** Whether further joins must look up the keys of some run's rows, at several times the cost, and that can be mended. */
+    boolean lacksLinks() {
+        return !wanted.links().isEmpty()
+                && !isResting(Step.AID)
+                && projection()
+                        .filter(kept -> !kept.slabs().haveLinks(wanted.aids().links()))
+                        .isPresent();
     }
 
     boolean isUntidy() {

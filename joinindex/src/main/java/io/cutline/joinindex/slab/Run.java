@@ -186,9 +186,13 @@ final class Run {
                         .allMatch(column -> table.codes(column) != null);
     }
 
+    boolean hasLinks(Set<Link> wanted) {
+        return wanted.stream().allMatch(link -> table.codes(link.column()) == null || links.containsKey(link));
+    }
+
     boolean has(Aids aids) {
         return aids.filtered().stream().allMatch(column -> table.codes(column) == null || planes.containsKey(column))
-                && aids.links().stream().allMatch(link -> table.codes(link.column()) == null || links.containsKey(link))
+                && hasLinks(aids.links())
                 && aids.ranked().stream().noneMatch(this::lacksCeilings)
                 && aids.summed().stream().noneMatch(this::lacks)
                 && aids.summed().containsAll(sums.keySet())

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
@@ -530,6 +531,10 @@ public final class Slabs implements AutoCloseable {
                 && IntStream.range(0, count())
                         .allMatch(slab -> slabs.get(slab) == null
                                 || slabs.get(slab).run().has(possible(aids, homes.cells(slab))));
+    }
+
+    public boolean haveLinks(Set<Link> links) {
+        return written().allMatch(slab -> slab.run().hasLinks(links));
     }
 
     private static Aids possible(Aids aids, Optional<Cells> cells) {
