@@ -16,6 +16,6 @@ If the log no longer reaches back, the node declines, and the join goes by numbe
 
 It needs the key's codes in the window's segments, which take a second each to build. It never waits for that: until the background has built them, the slabs serve.
 
-`overview`, in CPU-ms as in [few groups](few-groups.md), for the same two queries of 13 days or less: 205 to 240 by the slabs, 190 with running sums, and 136 by the window. It visits 0.66 million rows a term in place of 33 million.
+`overview`, in CPU-ms as in [few groups](few-groups.md), for the same two queries of 13 days or less: 205 to 240 by the slabs, 190 with running sums, and 136 by the window. A table of each class's tag, and a loop of their own for the plain rows, took that to 90. It visits 0.66 million rows a term in place of 33 million.
 
 **What is left.** The inner and the semi join each read the window, and a third scan totals it. One pass that also gave the rows without a member would cost about half, and serve extremes and medians too. The planner would have to know beforehand that every worker will choose it.
