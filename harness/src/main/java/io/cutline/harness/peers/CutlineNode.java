@@ -19,6 +19,7 @@ final class CutlineNode implements Contender {
     private static final long SPREAD_NANOS = Duration.ofMillis(900).toNanos();
     private static final long REFUSED_NANOS = Duration.ofMillis(100).toNanos();
     private static final String OVERLOADED = "53000";
+    private static final int TOO_MANY_REQUESTS = 429;
 
     private final Node node;
     private final RestClient rest;
@@ -85,12 +86,29 @@ final class CutlineNode implements Contender {
             long delayNanos = SPREAD_NANOS * from / writes.size();
             bulks.add(() -> {
                 LockSupport.parkNanos(delayNanos);
-                if (rest.bulk(Write.ndjson(bulk)).require().required("errors").asBoolean()) {
-                    throw new IllegalStateException("some writes of a bulk failed");
+                while (!isSaved(bulk)) {
+                    LockSupport.parkNanos(REFUSED_NANOS);
                 }
             });
         }
         Threads.runAll(bulks);
+    }
+
+    /** False if the node had no time for some. No id is written twice in a second, so all can be sent again. */
+    private boolean isSaved(List<Write> bulk) {
+        RestClient.Response reply = rest.bulk(Write.ndjson(bulk));
+        if (reply.status() == TOO_MANY_REQUESTS) {
+            return false;
+        }
+        boolean saved = true;
+        for (var item : reply.require().required("items")) {
+            var outcome = item.iterator().next();
+            if (outcome.has("error") && outcome.required("status").asInt() != TOO_MANY_REQUESTS) {
+                throw new IllegalStateException("a write failed: " + outcome);
+            }
+            saved &= !outcome.has("error");
+        }
+        return saved;
     }
 
     @Override
