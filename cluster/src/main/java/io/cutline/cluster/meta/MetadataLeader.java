@@ -162,7 +162,7 @@ final class MetadataLeader {
         if (poll.holdMillis() == 0) {
             // It came in a bundle, and its answer is no message of its own. In the queue it would hold up all the
             // others.
-            held.releaseIfDue(now);
+            held.released().complete(Rpc.Empty.INSTANCE);
         } else if (!answer(held, now)) {
             polls.add(held);
         }

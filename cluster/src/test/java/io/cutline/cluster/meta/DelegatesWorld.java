@@ -2,6 +2,7 @@ package io.cutline.cluster.meta;
 
 import com.google.common.collect.Lists;
 import io.cutline.core.rpc.Rpc;
+import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
 import io.cutline.metadata.ClusterState;
 import io.cutline.metadata.GroupInfo;
@@ -99,7 +100,7 @@ final class DelegatesWorld {
         PeerHealth health = new PeerHealth(node, node);
         Detours detours = new Detours(node, node, health, () -> client(name).state());
         var service = new MetadataService(
-                detours, new ModelHost(node, log), node, Duration.ofHours(1), WRITE_LEASE, sim.random());
+                detours, new ModelHost(node, log), ticking(node), Duration.ofHours(1), WRITE_LEASE, sim.random());
         if (VOTERS.contains(name)) {
             voters.add(service);
             try {
@@ -119,6 +120,28 @@ final class DelegatesWorld {
         clients.put(name, client);
         processes.add(new Run(name, node, client));
         client.start(_ -> true, () -> true, health::watch);
+    }
+
+    /** As on a real clock, no two readings are equal. */
+    private static Scheduler ticking(SimNode node) {
+        return new Scheduler() {
+            private long readings;
+
+            @Override
+            public long nanoTime() {
+                return node.nanoTime() + readings++;
+            }
+
+            @Override
+            public Timer schedule(Duration delay, Runnable task) {
+                return node.schedule(delay, task);
+            }
+
+            @Override
+            public void execute(Runnable task) {
+                node.execute(task);
+            }
+        };
     }
 
     MetadataClient client(String name) {
