@@ -438,3 +438,4 @@ What is sent or stored changes only by its tags, and with a wire level.
 - [The check of one node's share found 149 of 200 answers different (K15)](k15-void-check-of-a-share.md)
 - [Tests that took a leader for granted](tests-under-stalls.md)
 - 522: [Seven reproductions could not start](522-reproductions-that-could-not-start.md)
+- 523: [The fault check's client for snapshots was stuck](523-the-check-of-snapshots-was-stuck.md)

@@ -286,8 +286,8 @@ def groups() -> None:
     lot = random.Random(3)
     keys = """f.kw; f.bo; f.sh; f.it; f.lg; f.k; f.sc; f.dt; f.n % 5 - 2; f.n / 9000; date_trunc('month', f.dt); f.ip
         ; extract(year FROM f.dt)::int; coalesce(f.kw, 'none'); f.sh IS NULL; f.late; CASE WHEN f.bo THEN f.sh END"""
-    calls = """count(*); count(*); sum(f.n); sum(f.it); sum(f.lg); sum(f.sc); avg(f.sh); count(f.kw); min(f.lg); max(f.it); max(f.db)
-        ; min(f.sc); max(f.fl); count(DISTINCT f.n); count(DISTINCT f.lg); count(DISTINCT f.sh); count(DISTINCT f.it); sum(f.late)
+    calls = """count(*); count(*); sum(f.n); sum(f.it); sum(f.lg); sum(f.sc); avg(f.sh); count(f.kw); min(f.lg); max(f.it); max(f.db) + 0
+        ; min(f.sc); max(f.fl) + 0; count(DISTINCT f.n); count(DISTINCT f.lg); count(DISTINCT f.sh); count(DISTINCT f.it); sum(f.late)
         ; count(DISTINCT (f.n - 9000) * 4099); count(DISTINCT f.k); count(DISTINCT f.n) FILTER (WHERE f.bo); sum(DISTINCT f.sh)
         ; percentile_disc(0.3) WITHIN GROUP (ORDER BY f.n); percentile_cont(0.5) WITHIN GROUP (ORDER BY f.n); count(f.late)"""
     filters = """true; true; f.n > 99; f.n BETWEEN 64 AND 29000; f.it IS NOT NULL; f.lg IS NULL; f.n <> 70; f.dt >= '1970-01-01'
