@@ -34,7 +34,7 @@ All had joined after 79 s, 552 groups were green after 99, and the data was load
 | cut age p99, ms | 933 | 1,161 and 1,368 |
 | the median machine, and the busiest | 38%, 58% | 47%, 70% |
 
-**The relays did better than their model, and a plan set the p99.** `latest` had a p99 of 533 ms over the whole run, and the other kinds 226 to 343. With 3,556 suppliers it pushed a Bloom filter, and then sent all 384,432 matching orders, 30 MB, to a one-core coordinator that kept 100.
+**The relays did better than their model, and a plan set the p99.** `latest` had a p99 of 533 ms over the whole run, and the other kinds 226 to 343. With 3,556 suppliers it pushed a Bloom filter, and then sent all 384,432 matching orders, 30 MB over the three levels, to a one-core coordinator that kept 100.
 Alone that took 270 ms. With 131 suppliers it joined on the workers, and took 40. We suppose that the other kinds queued behind it. The simulation has no planner, and fewer workers make a broadcast look cheaper.
 
 **Ten dead nodes raised p99 to about 500 ms** until the run ended, 22 s after they were started again. They took 11 to 21 s to rejoin, so the run hardly shows them serving. The assembler's death came meanwhile, so the two are not apart. The median machine went from 35% to 40% busy, which is more than ten nodes' share. We did not find what did that.
@@ -42,6 +42,8 @@ Alone that took 270 ms. With 131 suppliers it joined on the workers, and took 40
 **One kill held bulks for 1.3 s and aged cuts to 2 s,** as among 256.
 
 ## What was mended afterwards
+
+[Delegates](delegates.md) and [a simulation with the real plans](thousand-replayed.md) came later than this section.
 
 None of this has run on 1,000 machines, since the budget that was left went to [the whole](the-whole.md).
 

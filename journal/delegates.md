@@ -34,12 +34,12 @@ Only the last design was built. These were weighed on paper.
 | | outcome |
 | --- | --- |
 | e3577a30 | all joined after 93 s, in the third term |
-| bundles, with voters as the first delegates, and one greeting | no better: the voters had no idle time after 40 s, and all had joined after about 80 |
+| bundles, with voters as the first delegates, and one greeting | no better: after 40 s the voters still had no idle time |
 | guides that are not voters | collapse. The leader got 105 bundles a second, most of them nearly empty |
 | a bundle waits for the last one's answer | collapse. The first hundred had a state of a small cluster, and so greeted and pinged as in one |
 | whoever has guides counts as one of a crowd, whatever its state says | a second term. Callers left two guides for the direct way, and the leader spent its time on their connections |
 | ten tries through guides before the direct way | half had joined after 15 s, in the first term, and the last after 46 |
-| no turns to wait for beside delegates | three terms, and 69 s. A failed bundle had stopped its delegate for good, and once that was mended the leader got all the polls. Those that timed out pinged the voters |
+| no turns to wait for beside delegates | three terms, and 66 s. A failed bundle had stopped its delegate for good, and once that was mended the leader got all the polls. Those that timed out pinged the voters |
 | no pings beside delegates, and no queue at the leader for polls in a bundle | **half had joined after 13 s, nine in ten after 15, and the last after 22, in the first term.** The 552 groups had cuts 50 s later, against 58 |
 
 The first wrong guess was that bundles would be enough. **What swamps a small voter is connections,** at three calls each, and every fallback opened one.
@@ -68,6 +68,9 @@ Its first judge was wrong. It dated a version by its commit, and in one seed of 
 A dead, paused, slow or cut-off delegate costs no other node its lease or its place in the list. Nor does a leader that reaches only one delegate. Below wire level 9 nobody uses delegates.
 The stopped delegate got past all that, since nodes fell back on the direct way. `CrowdTest` caught it, and `BundlesTest` now does.
 
+**The simulation hid one bug altogether.** The mend for the leader's queue held a poll's deadline against an earlier reading of the clock. In simulated time the two are equal. On real nodes the poll waited for the next change of the state, and leases lapsed.
+`rolling_upgrade.py` on eight nodes found it, as they finished the upgrade. The test's leaders now have clocks that move between readings.
+
 `step.sh rehearse` ran 26 real processes that claimed one core each, and started together, with `-Dtests.knob=metadata.delegates_above=6`. They bore all five faults, no request failed, and 355 of 355 answers were right. The machine was saturated by other work, so its times say nothing.
 
 ## The price, and what is left
@@ -78,4 +81,5 @@ The stopped delegate got past all that, since nodes fell back on the direct way.
 - While hundreds join, a few may be listed as down for a moment. The scripts wait for eight quiet seconds before they place an index.
 - The simulated leader has no idle time while they join, and is 60 to 95% busy while the groups open. Killed just after that, with every node cold, it left cuts 5.8 s old.
 - The simulated seeds have founded the cluster before the others start. Only the rehearsal began before that.
-- The assembler is still on the leader, and is about a third of its calls.
+- `SmallNodesTest` with `-Dcutline.crowd=true` wants 800 nodes joined in 15 s. It fails with 21 s, and failed with 19.8 before this work. Its nodes skip discovery, and so have no guides.
+- The assembler is still on the leader, and is about a quarter of its calls.
