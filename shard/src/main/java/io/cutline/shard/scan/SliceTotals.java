@@ -8,6 +8,7 @@ import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
 import io.cutline.core.data.VectorBuilder;
 import io.cutline.core.knob.Knob;
+import io.cutline.core.settings.NodeSetting;
 import io.cutline.shard.column.Codes;
 import io.cutline.shard.column.SharedField;
 import io.cutline.shard.column.StretchTotals;
@@ -32,6 +33,8 @@ final class SliceTotals {
 
     /** With one summed column, the stored totals then take under a byte a row. */
     private static final int MOST_GROUPS = 128;
+
+    private static final boolean KEEPS_TOTALS = NodeSetting.STORED_SUMS.choice().equals("on");
 
     private final Slice slice;
     private final Optional<SharedField> groupBy;
@@ -115,7 +118,7 @@ final class SliceTotals {
     /** As {@link Totaller#total}. The filter {@linkplain SliceFilter#decidesByBlocks decides by blocks}. */
     Batch total(SliceFilter filter) {
         long[] totals = new long[groups * (1 + 2 * summed.size())];
-        Optional<StretchTotals> stored = stored(totals.length);
+        Optional<StretchTotals> stored = KEEPS_TOTALS ? stored(totals.length) : Optional.empty();
         long[] masks = new long[stretchBlocks];
         boolean skips = filter.skipsBlocks();
         for (int stretch = 0; stretch < Math.ceilDiv(slice.to(), rows.length); stretch++) {
