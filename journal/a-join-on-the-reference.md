@@ -37,6 +37,17 @@ These are shares of the query threads' time on the pair, before the change. Only
 In a simulation of two sets of three nodes with 60 clients, a node read its own replica for 65% of its scans, and now for all. With one core each and long queues it was 73% and is 77%.
 **It costs something where one node coordinates everything:** that node keeps more of its work, and the simulation ended 9% fewer scans.
 
+## Together
+
+fea84a9d and 4c7ee49f ran side by side, each as a pair on the same five cores, and got the same queries at the same moments. CPU is that of the threads that serve queries and clients. These runs' answers were not checked.
+
+| | fea84a9d | 4c7ee49f |
+| --- | --- | --- |
+| `latest`, `spend`, `top` and `buyer` over HTTP with literals inline, 150 a second beside 3,000 writes: CPU-ms a join in the last seven turns of 55 s | 6.6, 6.6, 6.3, 6.4, 6.7, 6.2, 6.7 | 5.3, 5.2, 4.9, 5.0, 5.3, 5.0, 5.2 |
+| `helpdesk` at a quarter, 120 a second beside 1,500 writes: CPU-ms a join, in one profile of 25 s | 4.3 | 4.2 |
+
+So `standard` gains a fifth, and **`helpdesk` nothing**. Its joins read few rows of few shards, so that kernels are only 15% of one, and calls and threads about 40%.
+
 ## Where the time goes now
 
 On the reference at 300 joins a second, from [the queries' timelines](../docs/operating/monitoring.md), in ms. Each scan counts by its slowest request. The host withheld 8% of the CPU in this run.
