@@ -123,6 +123,7 @@ Every entry is listed below by subject, with the earlier or more basic ones firs
 - [Two stores made one](two-stores-made-one.md)
 - [Lean segments](lean-segments.md)
 - [One feed of changes](the-feed.md)
+- [Reshaping a live index](reshaping.md)
 
 ## Replication and placement
 

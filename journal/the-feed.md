@@ -44,4 +44,4 @@ Real-size shards were not timed. There the first page of each segment builds its
 ## Tests, and what is left
 
 `FeedPropertyTest` follows two replicas that flush, merge and restart at different times, with pages that end anywhere. `ChangesTest` follows three real nodes through a death, and compares each whole page with SQL at its cut.
-The target's side, which applies a page once however often it is sent, comes with reshaping. The feed is not yet in the fault check's traffic.
+The target's side came with [reshaping](reshaping.md), through which the shards' pages are in the fault check's traffic. The endpoint and its cuts are not.

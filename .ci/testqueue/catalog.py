@@ -24,7 +24,7 @@ PARTS = {
     "RecoverySimulationTest": 3,
     "StoredFormatsTest": 3,
 }
-FAULT_CHECKS = {"FaultCheckTest", "CatchingPlantedBugsTest"}
+FAULT_CHECKS = {"FaultCheckTest", "ReshapeFaultsTest", "CatchingPlantedBugsTest"}
 SCRIPTS_THAT_CHECK_FAULTS = {"rolling_upgrade.py"}
 
 UNKNOWN_UNIT, UNKNOWN_WITH_NODES = Cost(8, 2, 1.5), Cost(100, 2, 5)

@@ -1,5 +1,6 @@
 package io.cutline.core;
 
+import io.cutline.core.wire.Since;
 import io.cutline.core.wire.Tag;
 
 /** Why a request failed, in the words of each protocol: a SQLSTATE, an HTTP status and a REST error type. */
@@ -211,6 +212,12 @@ public enum ErrorCode {
     CUT_EXISTS("42710", 400, "resource_already_exists_exception"),
     @Tag(162)
     INDEX_IN_CUT("55006", 409, "resource_in_use_exception"),
+
+    // Reshapes.
+    /** The index is sealed. Nothing was applied, and the index that holds its name next will take the request. */
+    @Since(9)
+    @Tag(180)
+    SEALED("55006", 429, "cluster_block_exception"),
 
     // Transactions.
     @Tag(80)

@@ -212,10 +212,7 @@ final class CutBoard implements Cuts {
 
     private Optional<IndexInfo> deletedAmong(List<IndexInfo> indices) {
         return indices.stream()
-                .filter(index -> !catalog.state()
-                        .index(index.name())
-                        .map(IndexInfo::uuid)
-                        .equals(Optional.of(index.uuid())))
+                .filter(index -> catalog.state().current(index).isEmpty())
                 .findFirst();
     }
 
@@ -285,7 +282,7 @@ final class CutBoard implements Cuts {
             return "cutline.min_cut or an earlier statement needs cut " + wanted.leastId();
         }
         if (newest.cut().metadataVersion() < wanted.leastVersion()) {
-            return "an alias of the query has changed since";
+            return "an alias of the query has changed since, or an index has been reshaped";
         }
         return wanted.latest()
                 ? "cutline.freshness is latest"

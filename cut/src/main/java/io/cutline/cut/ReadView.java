@@ -1,10 +1,12 @@
 package io.cutline.cut;
 
 import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.Followers;
 import io.cutline.metadata.IndexInfo;
 import io.cutline.metadata.MetadataView;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -33,7 +35,7 @@ public record ReadView(Cut cut, ClusterState state) {
 
     /** The least {@link Cut#metadataVersion} at which an index can be read by its own name, or also by its aliases. */
     public static long leastVersion(IndexInfo index, boolean byAlias) {
-        return byAlias ? index.aliasedIn() : 0;
+        return Math.max(index.namedIn(), byAlias ? index.aliasedIn() : 0);
     }
 
     /** The cut for a copy of these indices. It has every write that is acknowledged so far, and is later than their names. */
@@ -52,6 +54,16 @@ public record ReadView(Cut cut, ClusterState state) {
      */
     public boolean hasNamesOf(IndexInfo index, boolean byAlias) {
         return leastVersion(index, byAlias) <= cut.metadataVersion();
+    }
+
+    /** The state, in which an index that surely lost its name to a reshape after the cut has it again. For a reader that cannot change its cut. */
+    public ClusterState namedAsAtTheCut() {
+        return Followers.withNamesBack(
+                state,
+                (holder, follower) ->
+                        cut.postedVersion() > 0 && holder.namedIn() > cut.postedVersion() && hasNamesOf(follower, false)
+                                ? OptionalLong.of(follower.namedIn())
+                                : OptionalLong.empty());
     }
 
     /** Whether it had them, and the cut has its rows. */

@@ -34,7 +34,7 @@ public final class BulkWrites {
     /** A document that shares its bit with another only shares that one's refusal. */
     private static final int ID_BITS = 1 << 18;
 
-    private final Ingest.Sender documents;
+    private final ReroutingSender documents;
     private final WriteTargets targets;
     private final WriteRequest request;
     private final BulkRoom room;
@@ -56,7 +56,11 @@ public final class BulkWrites {
     private long refused;
 
     BulkWrites(
-            Ingest.Sender documents, WriteTargets targets, WriteRequest request, BulkRoom room, Set<String> creating) {
+            ReroutingSender documents,
+            WriteTargets targets,
+            WriteRequest request,
+            BulkRoom room,
+            Set<String> creating) {
         this.documents = documents;
         this.targets = targets;
         this.request = request;
@@ -126,7 +130,10 @@ public final class BulkWrites {
     }
 
     public List<IndexInfo> indices() {
-        return byIndex.values().stream().flatMap(part -> part.index.stream()).toList();
+        return byIndex.values().stream()
+                .flatMap(part -> part.index.stream())
+                .map(targets.documents().rerouting()::holderFor)
+                .toList();
     }
 
     /** An index and its aliases share a part, so that the writes to one document stay in order. */
@@ -134,7 +141,7 @@ public final class BulkWrites {
         Part part = new Part(name);
         try {
             part.index = Optional.of(targets.resolve(request, name, mayCreate));
-            return byIndex.computeIfAbsent(part.index.get().uuid(), _ -> part);
+            return byIndex.computeIfAbsent(part.index.get().line(), _ -> part);
         } catch (CutlineException | CompletionException e) {
             part.unresolved = e;
             WriteResult failure = PendingWrites.failed(1, e).getFirst();
@@ -244,7 +251,7 @@ public final class BulkWrites {
                 return new WriteOutcome.PutOff();
             }
             return index.isPresent()
-                    ? new WriteOutcome.InIndex(index.get(), result)
+                    ? documents.outcomeOf(result, index.get())
                     : new WriteOutcome.NoIndex((WriteResult.Failed) result);
         }
     }

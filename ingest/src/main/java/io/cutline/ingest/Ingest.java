@@ -44,8 +44,8 @@ public final class Ingest {
         IndexInfo index = targets.withNewFields(
                         request, targets.resolve(request, named.name(), _ -> named.createsIndex()), writes)
                 .join();
-        return new WriteOutcome.InIndex(
-                index, senderFor(request).write(index, writes, 1).join().getFirst());
+        ReroutingSender own = senderFor(request);
+        return own.outcomeOf(own.write(index, writes, 1).join().getFirst(), index);
     }
 
     /** An empty tally, in which a bulk counts its writes before it sends any. */
@@ -65,7 +65,9 @@ public final class Ingest {
     }
 
     /** Writes that have waited for a new field are sent by another thread, which must look for the same client. */
-    private Sender senderFor(WriteRequest request) {
-        return (index, writes, share) -> request.client().call(() -> sender.write(index, writes, share));
+    private ReroutingSender senderFor(WriteRequest request) {
+        return new ReroutingSender(
+                targets.documents().rerouting(),
+                (index, writes, share) -> request.client().call(() -> sender.write(index, writes, share)));
     }
 }

@@ -129,12 +129,20 @@ record WriteTargets(MetadataView catalog, Documents documents, Admin admin, Temp
         if (found.isEmpty()) {
             return CompletableFuture.completedFuture(index);
         }
+        IndexInfo holder = documents.rerouting().holderFor(index);
         var offered = new AtomicReference<>(found);
-        return admin.offerFields(index, now -> {
+        return admin.offerFields(holder, now -> {
                     offered.set(now.equals(index.mapping()) ? found : NewFields.of(now, writes));
                     return offered.get();
                 })
-                .thenApply(wider -> audited(request, wider, offered.get()));
+                .thenApply(wider -> audited(request, wider, offered.get()))
+                // The request goes on by the index that it began with, whose shards say which of its writes must wait
+                // for which.
+                .thenApply(wider -> wider.uuid().equals(index.uuid()) ? wider : index)
+                .exceptionallyCompose(
+                        failure -> documents.rerouting().holderFor(holder).equals(holder)
+                                ? CompletableFuture.failedFuture(failure)
+                                : withNewFields(request, index, writes));
     }
 
     void coverSearchForFields(WriteRequest request, List<Write> writes) {

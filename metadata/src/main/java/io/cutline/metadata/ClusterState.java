@@ -5,10 +5,12 @@ import com.google.common.collect.Maps;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.wire.Added;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -47,7 +49,7 @@ public record ClusterState(
 
     public ClusterState {
         nodes = Collections.unmodifiableMap(new TreeMap<>(nodes));
-        indices = Collections.unmodifiableMap(new TreeMap<>(indices));
+        indices = Collections.unmodifiableNavigableMap(new TreeMap<>(indices));
         users = Collections.unmodifiableMap(new TreeMap<>(users));
         deletions = Collections.unmodifiableMap(new TreeMap<>(deletions));
         deleted = List.copyOf(deleted);
@@ -88,6 +90,33 @@ public record ClusterState(
         return Optional.ofNullable(indices.get(name));
     }
 
+    /** The index with this uuid that had this name, though a {@link Reshape} may have traded it for another since. */
+    public Optional<IndexInfo> index(String name, UUID uuid) {
+        IndexInfo named = indices.get(name);
+        return named != null && named.uuid().equals(uuid)
+                ? Optional.of(named)
+                : index(Followers.otherName(name)).filter(other -> other.uuid().equals(uuid));
+    }
+
+    /** That index, as it is in this state. */
+    public Optional<IndexInfo> current(IndexInfo then) {
+        return index(then.name(), then.uuid());
+    }
+
+    /** The hidden indices. To find that there are none takes one look-up. */
+    public Collection<IndexInfo> followers() {
+        var sorted = (NavigableMap<String, IndexInfo>) indices;
+        String first = sorted.ceilingKey(Followers.PREFIX);
+        return first == null || !Followers.isHidden(first)
+                ? List.of()
+                : Maps.filterKeys(sorted, Followers::isHidden).values();
+    }
+
+    /** As clients see it. */
+    public ClusterState shown() {
+        return followers().isEmpty() ? this : withOnly(name -> !Followers.isHidden(name));
+    }
+
     /**
      * Fails with UNAVAILABLE while an index of this name is being deleted. It would be untrue to say that there is none, as
      * nodes out of reach may still be taking writes to it.
@@ -108,10 +137,12 @@ public record ClusterState(
                         .formatted(name, away);
     }
 
-    /** The index, or INDEX_NOT_FOUND, or UNAVAILABLE while it is being deleted. */
+    /** The index, or INDEX_NOT_FOUND, or UNAVAILABLE while it is being deleted. A hidden one is not found. */
     public IndexInfo requireIndex(String name) {
         requireNoDeletion(name);
-        return index(name).orElseThrow(() -> ErrorCode.INDEX_NOT_FOUND.error("no such index [", name, "]"));
+        return index(name)
+                .filter(_ -> !Followers.isHidden(name))
+                .orElseThrow(() -> ErrorCode.INDEX_NOT_FOUND.error("no such index [", name, "]"));
     }
 
     /** Fails with UNAVAILABLE if an index has this name, and is not the one that had it when a request began. */
@@ -128,7 +159,7 @@ public record ClusterState(
     /** The index of this name, or those that have it as an alias. */
     public List<IndexInfo> named(String name) {
         IndexInfo index = indices.get(name);
-        return index != null
+        return index != null && !Followers.isHidden(name)
                 ? List.of(index)
                 : indices.values().stream()
                         .filter(each -> each.aliases().containsKey(name))

@@ -4,6 +4,7 @@ import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.wire.Added;
+import io.cutline.core.wire.Since;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -34,7 +35,8 @@ public record IndexInfo(
         @Added(tag = 1) Map<String, AliasWrites> aliases,
         @Added(tag = 2) long aliasedIn,
         @Added(tag = 10) boolean lostWrites,
-        @Added(tag = 20) Optional<Restoring> restoring) {
+        @Added(tag = 20) Optional<Restoring> restoring,
+        @Since(9) @Added(tag = 62) Optional<Tenure> tenure) {
     public static final int MAX_ALIASES = 1000;
 
     /** The {@code _meta} that {@code cutline restore} gives an index until all its documents are in. */
@@ -53,7 +55,19 @@ public record IndexInfo(
             IndexSettings settings,
             Mapping mapping,
             List<GroupInfo> groups) {
-        this(name, uuid, epoch, open, settings, mapping, groups, Map.of(), 0, false, Optional.empty());
+        this(
+                name,
+                uuid,
+                epoch,
+                open,
+                settings,
+                mapping,
+                groups,
+                Map.of(),
+                0,
+                false,
+                Optional.empty(),
+                Optional.empty());
     }
 
     /** The shard that holds a document. This is part of the format on disk. */
@@ -112,7 +126,8 @@ public record IndexInfo(
                 aliases,
                 aliasedIn,
                 lostWrites,
-                Optional.of(source));
+                Optional.of(source),
+                tenure);
     }
 
     public int shardOf(String id) {
@@ -121,12 +136,12 @@ public record IndexInfo(
 
     public IndexInfo withMapping(Mapping newer) {
         return new IndexInfo(
-                name, uuid, epoch, open, settings, newer, groups, aliases, aliasedIn, lostWrites, restoring);
+                name, uuid, epoch, open, settings, newer, groups, aliases, aliasedIn, lostWrites, restoring, tenure);
     }
 
     public IndexInfo withSettings(IndexSettings newer) {
         return new IndexInfo(
-                name, uuid, epoch, open, newer, mapping, groups, aliases, aliasedIn, lostWrites, restoring);
+                name, uuid, epoch, open, newer, mapping, groups, aliases, aliasedIn, lostWrites, restoring, tenure);
     }
 
     public IndexInfo withGroups(List<GroupInfo> changed) {
@@ -141,14 +156,21 @@ public record IndexInfo(
                 aliases,
                 aliasedIn,
                 lostWrites,
-                restoring);
+                restoring,
+                tenure);
     }
 
     public IndexInfo withLostWrites() {
-        return new IndexInfo(name, uuid, epoch, open, settings, mapping, groups, aliases, aliasedIn, true, restoring);
+        return new IndexInfo(
+                name, uuid, epoch, open, settings, mapping, groups, aliases, aliasedIn, true, restoring, tenure);
     }
 
     public String describeLoss() {
+        if (Followers.isHidden(name)) {
+            String holder = Followers.otherName(name);
+            return "the hidden copy of index [" + holder + "] has lost writes. To discard it: DELETE /" + holder
+                    + "/_reshape";
+        }
         return "index [" + name + "] has lost writes, as when an old disk is put back. "
                 + "To go on with what is left, run: cutline admin accept-data-loss " + name;
     }
@@ -158,12 +180,53 @@ public record IndexInfo(
     }
 
     public IndexInfo inEpoch(int later) {
-        return new IndexInfo(name, uuid, later, open, settings, mapping, groups, aliases, aliasedIn, false, restoring);
+        return new IndexInfo(
+                name, uuid, later, open, settings, mapping, groups, aliases, aliasedIn, false, restoring, tenure);
     }
 
     public IndexInfo withAliases(Map<String, AliasWrites> changed, long version) {
         return new IndexInfo(
-                name, uuid, epoch, open, settings, mapping, groups, changed, version, lostWrites, restoring);
+                name, uuid, epoch, open, settings, mapping, groups, changed, version, lostWrites, restoring, tenure);
+    }
+
+    /** One that was never reshaped has had its name from the start. */
+    public Tenure tenureSoFar() {
+        return tenure.orElseGet(() -> new Tenure(uuid, 0, 0, epoch, Optional.empty()));
+    }
+
+    /** See {@link Tenure#line}. */
+    public UUID line() {
+        return tenure.isPresent() ? tenure.get().line() : uuid;
+    }
+
+    /** See {@link Tenure#sinceVersion}. */
+    public long namedIn() {
+        return tenure.isPresent() ? tenure.get().sinceVersion() : 0;
+    }
+
+    public Optional<Reshape> reshape() {
+        return tenure.flatMap(Tenure::reshape);
+    }
+
+    IndexInfo with(Tenure next) {
+        return new IndexInfo(
+                name,
+                uuid,
+                epoch,
+                open,
+                settings,
+                mapping,
+                groups,
+                aliases,
+                aliasedIn,
+                lostWrites,
+                restoring,
+                Optional.of(next));
+    }
+
+    IndexInfo named(String other) {
+        return new IndexInfo(
+                other, uuid, epoch, open, settings, mapping, groups, aliases, aliasedIn, lostWrites, restoring, tenure);
     }
 
     public List<GroupInfo> groupsOn(String node) {

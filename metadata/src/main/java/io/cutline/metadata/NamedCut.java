@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.UUID;
 import java.util.regex.Pattern;
@@ -95,7 +96,7 @@ public record NamedCut(
 
         /** Empty if a loss of the metadata has forgotten it. */
         public Optional<IndexInfo> in(ClusterState state) {
-            return state.index(name).filter(index -> index.uuid().equals(uuid));
+            return state.index(name, uuid);
         }
     }
 
@@ -184,7 +185,9 @@ public record NamedCut(
     }
 
     /** The state as a query at this cut sees it: with the aliases and the fields of then, so that a statement keeps its meaning. */
-    public ClusterState laidOver(ClusterState now) {
+    public ClusterState laidOver(ClusterState present) {
+        ClusterState now = Followers.withNamesBack(
+                present, (_, follower) -> covered(follower).isPresent() ? OptionalLong.of(0) : OptionalLong.empty());
         Set<String> taken =
                 indices.stream().flatMap(each -> each.aliases.stream()).collect(Collectors.toSet());
         return now.withViews(Maps.filterKeys(now.views(), view -> !taken.contains(view)))
@@ -194,7 +197,11 @@ public record NamedCut(
                     Map<String, AliasWrites> aliases = new HashMap<>(then.isPresent() ? Map.of() : index.aliases());
                     aliases.keySet().removeAll(taken);
                     then.ifPresent(own -> own.aliases.forEach(alias -> aliases.put(alias, AliasWrites.NEVER)));
-                    return index.withAliases(aliases, 0)
+                    IndexInfo named = index.tenure()
+                            .filter(_ -> then.isPresent())
+                            .map(tenure -> index.with(tenure.since(0)))
+                            .orElse(index);
+                    return named.withAliases(aliases, 0)
                             .withMapping(
                                     then.map(own -> index.mapping().asItWas(own.fields, own.dynamic, own.alwaysDynamic))
                                             .orElse(index.mapping()));

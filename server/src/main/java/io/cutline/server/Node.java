@@ -25,6 +25,7 @@ import io.cutline.server.http.Router;
 import io.cutline.server.net.Budget;
 import io.cutline.server.net.Ports;
 import io.cutline.server.pg.PgProtocol;
+import io.cutline.server.reshape.Reshapes;
 import io.cutline.server.rest.AliasEndpoints;
 import io.cutline.server.rest.BulkEndpoint;
 import io.cutline.server.rest.CatEndpoints;
@@ -38,6 +39,7 @@ import io.cutline.server.rest.IndexDefinition;
 import io.cutline.server.rest.IndexEndpoints;
 import io.cutline.server.rest.QueryEndpoints;
 import io.cutline.server.rest.ReadyEndpoints;
+import io.cutline.server.rest.ReshapeEndpoints;
 import io.cutline.server.rest.SnapshotEndpoints;
 import io.cutline.server.rest.SqlEndpoint;
 import io.cutline.server.rest.TemplateEndpoints;
@@ -93,6 +95,7 @@ public final class Node implements AutoCloseable {
     private final WriterShares writerShares;
     private final SqlService sessions;
     private final WarmUp warmUp;
+    private final Reshapes reshapes;
     private final AuditLog audit;
     private volatile boolean stopping;
 
@@ -130,6 +133,7 @@ public final class Node implements AutoCloseable {
         sessions =
                 new SqlService(cluster.catalog(), cuts, engine, cluster.detours(), queryThread, InstantSource.system());
         sessions.keepCutKeys();
+        reshapes = new Reshapes(cluster, cuts, sessions);
         warmUp = new WarmUp(
                 sessions, cluster.shardStore().joinIndices(), config.data().resolve("queries"));
     }
@@ -165,6 +169,7 @@ public final class Node implements AutoCloseable {
         ports.drain(TIME_TO_ANSWER);
         ports.close();
         audit.close();
+        reshapes.close();
         warmUp.close();
         engine.close();
         namingThread.close();
@@ -255,7 +260,8 @@ public final class Node implements AutoCloseable {
         new IndexEndpoints(cluster.catalog(), cluster.documents(), cluster.admin(), namedCuts, cluster.knownIndices())
                 .addTo(router);
         new CutEndpoints(namedCuts).addTo(router);
-        new FeedEndpoints(cluster.documents(), cuts).addTo(router);
+        new FeedEndpoints(cluster.catalog(), cluster.documents(), cuts).addTo(router);
+        new ReshapeEndpoints(cluster.catalog(), reshapes, namedCuts).addTo(router);
         new TemplateEndpoints(cluster.catalog(), cluster.admin()).addTo(router);
         new SnapshotEndpoints(snapshots).addTo(router);
         new AliasEndpoints(cluster.catalog(), cluster.admin(), cuts).addTo(router);

@@ -2,6 +2,7 @@ package io.cutline.shard;
 
 import io.cutline.core.data.Mapping;
 import io.cutline.core.expr.value.ZoneEdition;
+import io.cutline.shard.feed.Seal;
 import io.cutline.shard.feed.ShardFeed;
 import java.io.IOException;
 import java.time.Duration;
@@ -106,6 +107,11 @@ public interface Shard extends AutoCloseable {
     ShardPins pins();
 
     ShardFeed feed();
+
+    /** As of the last entry that is applied whole. A read that begins and ends under one open seal has seen no copy half made. */
+    default Seal seal() {
+        return Seal.NONE;
+    }
 
     /** Makes every entry applied so far durable. Slow, but holds up neither writes nor readers. Free when nothing has changed. */
     void commit() throws IOException;

@@ -23,7 +23,16 @@ public sealed interface Write {
             case Update update ->
                 update.upsert().map(upsert -> List.of(update.doc(), upsert)).orElseGet(() -> List.of(update.doc()));
             case UpdateBySpelling update -> update.request().sources();
-            case Delete _, Renumber _, Pinning _, PinZones _, KeepDeletes _ -> List.of();
+            case Copy copy -> copy.source().map(List::of).orElse(List.of());
+            case Delete _, Renumber _, Pinning _, PinZones _, KeepDeletes _, SetSeal _ -> List.of();
+        };
+    }
+
+    /** Whether it is a client's change to a document, which a sealed shard refuses. */
+    default boolean needsOpenShard() {
+        return switch (this) {
+            case Index _, Create _, Update _, UpdateBySpelling _, Delete _ -> true;
+            case Copy _, Renumber _, Pinning _, PinZones _, KeepDeletes _, SetSeal _ -> false;
         };
     }
 
@@ -199,6 +208,34 @@ public sealed interface Write {
         @Override
         public String id() {
             return "_feed";
+        }
+    }
+
+    /** An order to the shard's {@link io.cutline.shard.feed.Seal}. It takes no sequence number, and may be repeated. */
+    @Since(9)
+    @Tag(63)
+    record SetSeal(UUID index, long turn, boolean closed) implements Write {
+        @Override
+        public String id() {
+            return "_seal";
+        }
+    }
+
+    /**
+     * Makes a document of a sealed shard what it is in another index. Its version is set and not compared, since a document that was deleted
+     * and forgotten begins again at 1.
+     *
+     * @param source empty for a delete
+     * @param page rises within a turn, with each reading of that index
+     */
+    @Since(9)
+    @Tag(64)
+    record Copy(String id, Optional<byte[]> source, long version, long turn, long page) implements Write {
+        /** In place of a turn, for the replay of a log that may have lost the orders to the seal. */
+        public static final long UNFENCED = -1;
+
+        public Copy unfenced() {
+            return new Copy(id, source, version, UNFENCED, 0);
         }
     }
 

@@ -132,9 +132,8 @@ final class Gathering {
     private Optional<String> choose(Task task, Set<String> tried) {
         requireGoingOn();
         ClusterState state = parts.state();
-        IndexInfo index = state.index(task.index().name())
-                .filter(now -> now.uuid().equals(task.index().uuid())
-                        && now.epoch() == task.index().epoch())
+        IndexInfo index = state.current(task.index())
+                .filter(now -> now.epoch() == task.index().epoch())
                 .orElseThrow(() -> ErrorCode.SNAPSHOT_FAILED.error(
                         "index [", task.index().name(), "] was deleted, or has lost writes"));
         return index.groupOf(task.shard()).readers().stream()

@@ -110,7 +110,7 @@ public final class Making {
     /** A new one that has yet to open has taken no write. It is refused if it is named, and otherwise left out. */
     private List<IndexInfo> chosenIn(ClusterState state) {
         Map<String, List<String>> names = new HashMap<>();
-        for (IndexInfo index : state.indices().values()) {
+        for (IndexInfo index : state.shown().indices().values()) {
             if (index.mayHoldDocuments()) {
                 names.put(
                         index.name(),

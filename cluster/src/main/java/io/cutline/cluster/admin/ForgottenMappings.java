@@ -43,7 +43,7 @@ public final class ForgottenMappings {
             return;
         }
         Map<Asked, IndexInfo> due = new HashMap<>();
-        state.indices().values().stream()
+        state.shown().indices().values().stream()
                 .filter(IndexInfo::open)
                 .forEach(index -> due.put(new Asked(index.uuid(), rescues), index));
         recalls.keySet().retainAll(due.keySet());

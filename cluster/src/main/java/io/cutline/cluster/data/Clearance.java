@@ -57,10 +57,7 @@ final class Clearance {
 
     /** The index as it is now, or as it was if it is gone. */
     IndexInfo index() {
-        return catalog.state()
-                .index(opened.name())
-                .filter(now -> now.uuid().equals(opened.uuid()))
-                .orElse(opened);
+        return catalog.state().current(opened).orElse(opened);
     }
 
     /** Asks for the ledger if it must. Never waits. */

@@ -17,6 +17,8 @@ import io.cutline.shard.WriteResult;
 import io.cutline.shard.feed.ChangePage;
 import io.cutline.shard.feed.FeedPosition;
 import io.cutline.shard.feed.PageRequest;
+import io.cutline.shard.feed.RowDigest;
+import io.cutline.shard.feed.ShardStanding;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -98,12 +100,20 @@ public final class GroupCalls {
         /** One without writes counts as a write of every document, so no write that had failed by then is logged after it. */
         @Tag(0)
         record Apply(UUID id, Mapping mapping, List<WriteEntry.ShardWrites> shards) implements Operation {
-            /** Whether all that it does is let go of pins. */
-            boolean freesDisk() {
+            /** Whether it is a reshape's, and so must leave the last of the disk to clients. */
+            boolean isCopy() {
+                return !shards.isEmpty()
+                        && !shards.getFirst().writes().isEmpty()
+                        && shards.getFirst().writes().getFirst() instanceof Write.Copy;
+            }
+
+            /** Whether all that it does is let go of pins or set seals, which a full disk must not prevent. */
+            boolean passesFullDisk() {
                 return !shards.isEmpty()
                         && shards.stream()
                                 .flatMap(shard -> shard.writes().stream())
-                                .allMatch(write -> write instanceof Write.Pinning pinning && pinning.letsGo());
+                                .allMatch(write -> write instanceof Write.SetSeal
+                                        || (write instanceof Write.Pinning pinning && pinning.letsGo()));
             }
 
             public int writeCount() {
@@ -169,6 +179,15 @@ public final class GroupCalls {
         @Since(9)
         @Tag(63)
         record ReadChanges(List<PageRequest> shards, int mostBytes, Optional<String> feed) implements Operation {}
+
+        @Since(9)
+        @Tag(64)
+        record SurveyShards() implements Operation {}
+
+        /** Sums up some of the rows that a shard has at {@code atSeqNo}: the first of those after {@code afterSeqNo}. */
+        @Since(9)
+        @Tag(65)
+        record DigestRows(int shard, long afterSeqNo, long atSeqNo) implements Operation {}
     }
 
     public sealed interface Reply {
@@ -273,5 +292,19 @@ public final class GroupCalls {
         @Since(9)
         @Tag(63)
         record Changes(List<ChangePage> pages, List<Integer> dueToMove) implements Result {}
+
+        @Since(9)
+        @Tag(64)
+        record Standings(List<ShardStanding> shards) implements Result {}
+
+        /** @param digest empty if the shard can no longer be read at that number */
+        @Since(9)
+        @Tag(65)
+        record Digested(Optional<RowDigest> digest, long throughSeqNo) implements Result {}
+
+        /** In place of what a client would have read, since another index may have later writes. */
+        @Since(9)
+        @Tag(66)
+        record Sealed() implements Result {}
     }
 }

@@ -6,17 +6,51 @@ import io.cutline.core.ErrorCode;
 import io.cutline.core.memory.MemoryAccount;
 import io.cutline.shard.feed.Change;
 import io.cutline.shard.feed.ChangePage;
+import io.cutline.shard.feed.FeedPosition;
 import io.cutline.shard.feed.PageRequest;
+import io.cutline.shard.feed.RowDigest;
 import io.cutline.shard.feed.ShardFeed;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /** Reads the changes of a group's shards for a follower, within the node's memory for documents under way. */
 record GroupFeed(GroupFiles files, WriteGate gate) {
+    private static final int ROWS_OF_A_DIGEST = 8192;
+    private static final int BYTES_OF_A_DIGEST = 2 << 20;
+
+    Result survey() {
+        return new Result.Standings(
+                files.shards().stream().map(shard -> shard.feed().standing()).toList());
+    }
+
+    Result digest(Operation.DigestRows rows) {
+        // It needs no delete, so none can have been forgotten.
+        FeedPosition from = new FeedPosition(rows.afterSeqNo(), rows.atSeqNo(), Long.MAX_VALUE);
+        PageRequest request = new PageRequest(rows.shard(), from, rows.atSeqNo(), ROWS_OF_A_DIGEST);
+        ShardFeed feed = files.shard(rows.shard()).feed();
+        Charges charges = new Charges();
+        try {
+            ChangePage page = feed.read(request, BYTES_OF_A_DIGEST, charges);
+            if (page instanceof ChangePage.Read read && read.changes().isEmpty() && read.unfitBytes() > 0) {
+                page = feed.read(request, read.unfitBytes(), charges);
+            }
+            return page instanceof ChangePage.Read read
+                    ? new Result.Digested(
+                            Optional.of(RowDigest.of(read.changes())),
+                            read.next().afterSeqNo())
+                    : new Result.Digested(Optional.empty(), rows.afterSeqNo());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        } finally {
+            charges.release();
+        }
+    }
+
     Result begin() {
         return new Result.FeedBegun(
                 files.shards().stream().map(shard -> shard.feed().beginning()).toList());

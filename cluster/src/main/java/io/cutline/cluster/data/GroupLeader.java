@@ -25,6 +25,7 @@ import io.cutline.raft.NotAppended;
 import io.cutline.raft.RaftReplica;
 import io.cutline.shard.Lookup;
 import io.cutline.shard.Shard;
+import io.cutline.shard.feed.Seal;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -209,20 +210,26 @@ final class GroupLeader {
             case Operation.GetMapping _ ->
                 reveal(request.term(), new Result.Mapped(machine.mapping())).thenCompose(lastCheck);
             case Operation.ListTombstones list ->
-                reveal(request.term(), tombstones(list)).thenCompose(lastCheck);
+                reveal(request.term(), unlessSealed(() -> tombstones(list))).thenCompose(lastCheck);
             case Operation.BeginFeed _ ->
                 reveal(request.term(), new GroupFeed(machine.files(), gate).begin())
                         .thenCompose(lastCheck);
             case Operation.ReadChanges read ->
                 new GroupFeed(machine.files(), gate)
                         .read(read, pages -> reveal(request.term(), pages).thenCompose(lastCheck));
+            case Operation.SurveyShards _ ->
+                reveal(request.term(), new GroupFeed(machine.files(), gate).survey())
+                        .thenCompose(lastCheck);
+            case Operation.DigestRows rows ->
+                reveal(request.term(), new GroupFeed(machine.files(), gate).digest(rows))
+                        .thenCompose(lastCheck);
             case Operation.ListPins _ -> reveal(request.term(), pins()).thenCompose(lastCheck);
             case Operation.Count _ ->
                 reveal(
                                 request.term(),
-                                new Result.Counted(machine.files().shards().stream()
+                                unlessSealed(() -> new Result.Counted(machine.files().shards().stream()
                                         .mapToLong(Shard::count)
-                                        .sum()))
+                                        .sum())))
                         .thenCompose(lastCheck);
         };
     }
@@ -244,7 +251,11 @@ final class GroupLeader {
 
     private CompletableFuture<Reply> read(
             long term, Operation.Get get, Function<Reply, CompletableFuture<Reply>> lastCheck) {
-        Lookup lookup = get(get.shard(), get.id());
+        Result seen = unlessSealed(
+                List.of(machine.files().shard(get.shard())), () -> new Result.Found(get(get.shard(), get.id())));
+        if (!(seen instanceof Result.Found(Lookup lookup))) {
+            return reveal(term, seen).thenCompose(lastCheck);
+        }
         int bytes = lookup instanceof Lookup.Found found ? found.source().length : 0;
         if (get.mostBytes() > 0 && bytes > get.mostBytes()) {
             return reveal(term, new Result.TooWide(bytes)).thenCompose(lastCheck);
@@ -261,6 +272,19 @@ final class GroupLeader {
                 .thenCompose(lastCheck)
                 .whenComplete((_, _) -> gate.releaseRead(bytes))
                 .copy();
+    }
+
+    private Result unlessSealed(Supplier<Result> read) {
+        return unlessSealed(machine.files().shards(), read);
+    }
+
+    private static Result unlessSealed(List<? extends Shard> shards, Supplier<Result> read) {
+        List<Seal> before = shards.stream().map(Shard::seal).toList();
+        if (before.stream().anyMatch(Seal::isClosed)) {
+            return new Result.Sealed();
+        }
+        Result result = read.get();
+        return shards.stream().map(Shard::seal).toList().equals(before) ? result : new Result.Sealed();
     }
 
     private Lookup get(int shard, String id) {

@@ -145,8 +145,7 @@ public final class GroupReplica implements Replica, Checkpoints.Target {
 
     /** Whether its index has gone on without this replica, in the same group or in an empty one, or is gone. */
     boolean wasGivenUpIn(ClusterState state, String self) {
-        return state.index(index.name())
-                .filter(now -> now.uuid().equals(index.uuid()))
+        return state.current(index)
                 .map(now -> now.groupOf(machine.group().firstShard()))
                 .filter(now -> now.id().equals(machine.group().id()) && !wasLeftBehindBy(now, self))
                 .isEmpty();
@@ -154,7 +153,7 @@ public final class GroupReplica implements Replica, Checkpoints.Target {
 
     /** What a client is told, if its index has lost writes. */
     Optional<String> lossIn(ClusterState state) {
-        return state.index(index.name()).filter(IndexInfo::lostWrites).map(IndexInfo::describeLoss);
+        return state.current(index).filter(IndexInfo::lostWrites).map(IndexInfo::describeLoss);
     }
 
     LogLineage lineage() {

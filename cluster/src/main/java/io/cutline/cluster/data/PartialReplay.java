@@ -10,6 +10,7 @@ import io.cutline.shard.Shard;
 import io.cutline.shard.Version;
 import io.cutline.shard.Write;
 import io.cutline.shard.WriteResult;
+import io.cutline.shard.feed.Seal;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -114,12 +115,18 @@ final class PartialReplay implements ClosedLog.Entries {
                 .mapToObj(logged::get)
                 // After a gap the mapping may be a later one, in which the round has ended.
                 .map(write -> mayLackFields ? write.readInRound(0) : write)
+                // A gap may have taken orders to the seal too. Its next turn sets it right.
+                .filter(write -> !mayLackFields || !(write instanceof Write.SetSeal))
+                .map(write -> mayLackFields && write instanceof Write.Copy copy ? copy.unfenced() : write)
                 // The shard's pins and epochs went with its damaged segments.
                 .filter(write -> !(write instanceof Write.Renumber
                         || write instanceof Write.Pinning
                         || write instanceof Write.KeepDeletes
                         || write instanceof Write.PinZones))
                 .toList();
+        if (mayLackFields && shard.seal().isClosed()) {
+            shard.apply(stamp, mapping, List.of(new Write.SetSeal(Seal.NONE.index(), 0, false)));
+        }
         long rewrittenBefore = shard.rewrittenBytes();
         boolean mayBeOverLimit = false;
         for (Write write : writes) {

@@ -57,7 +57,7 @@ public final class WriteGate {
     /** Never blocks. Only a request with a wide document gets its verdict later. */
     CompletableFuture<Verdict> admit(GroupCalls.Operation.Apply apply, GroupMachine machine) {
         int bytes = apply.bytes();
-        if (free.bytes() - bytes < reserveBytes && !apply.freesDisk()) {
+        if (free.bytes() - bytes < (apply.isCopy() ? 3 : 1) * reserveBytes && !apply.passesFullDisk()) {
             return refuse(ErrorCode.DISK_FULL, "the disk of the shard's leader is nearly full");
         }
         if (!underWay.tryCharge(bytes)) {

@@ -47,9 +47,9 @@ public final class KeptDefinition {
     public void note(ClusterState state) {
         Optional<IndexInfo> index = kept.isEmpty()
                 ? state.indexOf(group)
-                : state.index(kept.get().name())
-                        .filter(now -> now.uuid().equals(kept.get().uuid()))
-                        .filter(now -> !now.settings().equals(kept.get().settings())
+                : state.current(kept.get())
+                        .filter(now -> !now.name().equals(kept.get().name())
+                                || !now.settings().equals(kept.get().settings())
                                 || now.lostWrites() != kept.get().lostWrites());
         index.ifPresent(this::write);
     }
@@ -68,6 +68,7 @@ public final class KeptDefinition {
                 Map.of(),
                 0,
                 index.lostWrites(),
+                Optional.empty(),
                 Optional.empty());
         try {
             if (!own.isEmpty()) {

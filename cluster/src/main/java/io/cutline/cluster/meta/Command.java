@@ -17,6 +17,7 @@ import io.cutline.metadata.ClusterState;
 import io.cutline.metadata.CutChange;
 import io.cutline.metadata.Deletion;
 import io.cutline.metadata.Fences;
+import io.cutline.metadata.Followers;
 import io.cutline.metadata.GroupChange;
 import io.cutline.metadata.GroupInfo;
 import io.cutline.metadata.History;
@@ -28,6 +29,7 @@ import io.cutline.metadata.LastServed;
 import io.cutline.metadata.NamedCut;
 import io.cutline.metadata.NodeInfo;
 import io.cutline.metadata.Repository;
+import io.cutline.metadata.ReshapeChange;
 import io.cutline.metadata.SavedViews;
 import io.cutline.metadata.TableName;
 import io.cutline.metadata.ViewChange;
@@ -139,7 +141,9 @@ public sealed interface Command {
             return state.deletions().containsKey(index)
                     ? state
                     : Aliases.noteChanged(
-                            state.withoutIndex(index).withDeletion(index, Deletion.of(state.requireIndex(index))),
+                            ReshapeChange.withoutFollower(state, state.requireIndex(index))
+                                    .withoutIndex(index)
+                                    .withDeletion(index, Deletion.of(state.requireIndex(index))),
                             state.requireIndex(index).aliases().keySet());
         }
     }
@@ -232,8 +236,9 @@ public sealed interface Command {
                         "index [", index, "] may have taken writes meanwhile: look again");
             }
             // A loss of metadata may have forgotten epochs, which nodes still have cuts and views of.
-            int epoch = Math.max(old.epoch() + 1, Era.of(state.version()).number());
-            return state.withIndex(old.inEpoch(epoch))
+            int epoch = Math.max(
+                    old.tenureSoFar().lastEpoch() + 1, Era.of(state.version()).number());
+            return state.withIndex(ReshapeChange.afterAcceptedLoss(old.inEpoch(epoch), state))
                     .withChanges(changes)
                     .withFences(state.fences().thawed(each -> each.index().equals(index)));
         }
@@ -310,7 +315,11 @@ public sealed interface Command {
                         index,
                         "] or loses its data. To accept that, add ?force=true");
             }
-            ClusterState next = state.withIndex(changed);
+            ClusterState next = Followers.of(old, state)
+                    .map(follower -> state.withIndex(
+                            follower.withSettings(follower.settings().withReplicas(replicas))))
+                    .orElse(state)
+                    .withIndex(changed);
             if (replicas > old.settings().replicas()) {
                 IndexRules.checkRoomForAllReplicas(next);
             }
@@ -610,6 +619,20 @@ public sealed interface Command {
         @Override
         public ClusterState applyTo(ClusterState state) {
             return change.applyTo(state);
+        }
+    }
+
+    @Since(9)
+    @Tag(62)
+    record ChangeReshape(ReshapeChange change) implements Command {
+        @Override
+        public ClusterState applyTo(ClusterState state) {
+            ClusterState next = change.applyTo(state);
+            if (change instanceof ReshapeChange.Begin begin) {
+                IndexRules.checkFields(begin.follower().mapping());
+                IndexRules.checkRoom(next, begin.follower());
+            }
+            return next;
         }
     }
 

@@ -9,6 +9,7 @@ import io.cutline.core.data.Mapping;
 import io.cutline.core.wire.Measure;
 import io.cutline.metadata.ClusterState;
 import io.cutline.metadata.IndexInfo;
+import io.cutline.metadata.ReshapeChange;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -83,6 +84,7 @@ final class MetadataRoom {
     /** Views, templates, repositories and named cuts have bounds of their own. */
     private static boolean mayGrow(Command command) {
         return switch (command) {
+            case Command.ChangeReshape(ReshapeChange change) -> change instanceof ReshapeChange.Begin;
             case Command.CreateIndex _,
                     Command.PutMapping _,
                     Command.OfferFields _,

@@ -62,6 +62,7 @@ public final class Documents {
     private final Map<Destination, Batcher<Chunk, List<WriteResult>>> calls = new ConcurrentHashMap<>();
 
     private final WriteDoor door;
+    private final Rerouting rerouting;
 
     /** One that belongs to no node's pool. */
     public Documents(Transport transport, Scheduler scheduler, PeerHealth health, MetadataView catalog) {
@@ -90,6 +91,10 @@ public final class Documents {
                 new Relays(transport, scheduler, health, catalog, tree, List.of(GroupCalls.STATUS, GroupCalls.REQUEST));
         context = new LeaderCall.Context(
                 relays, scheduler, catalog, new LeaderCache(relays, scheduler, health), new Witness());
+        rerouting = new Rerouting(
+                catalog,
+                scheduler,
+                holder -> feedCalls().setSeal(holder, holder.tenureSoFar().openTurn(), false));
         scheduler.repeat(FORGET_EVERY, this::forgetUnused);
     }
 
@@ -287,6 +292,10 @@ public final class Documents {
 
     /** Logs one step of a pin for each shard, in one entry for each group. Every group is tried, whichever fail. */
     public CompletableFuture<Void> pin(IndexInfo index, IntFunction<Write.Pinning> byShard) {
+        return logInEveryShard(index, byShard);
+    }
+
+    CompletableFuture<Void> logInEveryShard(IndexInfo index, IntFunction<? extends Write> byShard) {
         return forEachGroup(
                         index,
                         group -> logOneEach(
@@ -310,6 +319,10 @@ public final class Documents {
                         throw code.error(reason);
                     }
                 }));
+    }
+
+    public Rerouting rerouting() {
+        return rerouting;
     }
 
     public FeedCalls feedCalls() {

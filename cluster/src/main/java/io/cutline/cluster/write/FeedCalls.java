@@ -6,6 +6,7 @@ import io.cutline.metadata.GroupInfo;
 import io.cutline.metadata.IndexInfo;
 import io.cutline.shard.Write;
 import io.cutline.shard.feed.FeedPosition;
+import io.cutline.shard.feed.ShardStanding;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -28,6 +29,22 @@ public final class FeedCalls {
 
     public CompletableFuture<Result.Changes> read(IndexInfo index, GroupInfo group, Operation.ReadChanges read) {
         return LeaderCall.start(context, index, group, read).thenApply(Result.Changes.class::cast);
+    }
+
+    public CompletableFuture<List<ShardStanding>> survey(IndexInfo index, GroupInfo group) {
+        return LeaderCall.start(context, index, group, new Operation.SurveyShards())
+                .thenApply(result -> ((Result.Standings) result).shards());
+    }
+
+    public CompletableFuture<Result.Digested> digest(IndexInfo index, Operation.DigestRows rows) {
+        return LeaderCall.start(context, index, index.groupOf(rows.shard()), rows)
+                .thenApply(Result.Digested.class::cast);
+    }
+
+    /** Logs an order to the seal of every shard, in one entry for each group. The index's mapping goes with it. */
+    public CompletableFuture<Void> setSeal(IndexInfo index, long turn, boolean closed) {
+        Write order = new Write.SetSeal(index.uuid(), turn, closed);
+        return documents.logInEveryShard(index, _ -> order);
     }
 
     /** Logs these holds, by shard, in one entry. */

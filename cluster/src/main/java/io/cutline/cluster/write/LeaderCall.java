@@ -16,6 +16,7 @@ import io.cutline.metadata.LeaderTime;
 import io.cutline.metadata.MetadataView;
 import io.cutline.net.relay.Relays;
 import io.cutline.shard.Write;
+import io.cutline.shard.feed.Seal;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashSet;
@@ -143,7 +144,7 @@ public final class LeaderCall {
             giveUp("a loss of writes was accepted meanwhile");
         } else if (context.catalog()
                 .state()
-                .index(index.name())
+                .current(index)
                 .filter(IndexInfo::lostWrites)
                 .isPresent()) {
             giveUp(index.describeLoss());
@@ -231,7 +232,11 @@ public final class LeaderCall {
                 context.leaders().answered(group.id(), leader, done);
                 done.reached().ifPresent(entry -> context.witness().saw(group.id(), entry));
                 context.counts().done().increment();
-                result.complete(done.result());
+                if (done.result() instanceof GroupCalls.Result.Sealed) {
+                    result.completeExceptionally(Seal.refusal());
+                } else {
+                    result.complete(done.result());
+                }
             }
             case Reply.SendAgain again -> {
                 context.leaders().answered(group.id(), leader, again);
@@ -307,8 +312,7 @@ public final class LeaderCall {
     private Optional<GroupInfo> placement() {
         return context.catalog()
                 .state()
-                .index(index.name())
-                .filter(now -> now.uuid().equals(index.uuid()))
+                .current(index)
                 .map(now -> now.groupOf(group.firstShard()))
                 .filter(now -> now.id().equals(group.id()));
     }
@@ -316,11 +320,7 @@ public final class LeaderCall {
     /** An accepted loss voids the index's sequence numbers. A group that it has rescued may not know what it had applied. */
     private boolean outlastsAcceptedLosses(GroupInfo placed) {
         int before = epoch;
-        epoch = context.catalog()
-                .state()
-                .index(index.name())
-                .map(IndexInfo::epoch)
-                .orElse(before);
+        epoch = context.catalog().state().current(index).map(IndexInfo::epoch).orElse(before);
         return epoch == before
                 || switch (operation) {
                     case GroupCalls.Operation.Get _, GroupCalls.Operation.Count _, GroupCalls.Operation.GetMapping _ ->
@@ -328,6 +328,8 @@ public final class LeaderCall {
                     case GroupCalls.Operation.ListPins _,
                             GroupCalls.Operation.ListTombstones _,
                             GroupCalls.Operation.BeginFeed _,
+                            GroupCalls.Operation.SurveyShards _,
+                            GroupCalls.Operation.DigestRows _,
                             GroupCalls.Operation.ReadChanges _,
                             GroupCalls.Operation.Confirm _ -> false;
                     case GroupCalls.Operation.Apply apply ->

@@ -8,6 +8,7 @@ import io.cutline.cut.Cuts;
 import io.cutline.cut.ReadView;
 import io.cutline.metadata.ClusterState;
 import io.cutline.metadata.CutChange;
+import io.cutline.metadata.Followers;
 import io.cutline.metadata.FormerNames;
 import io.cutline.metadata.IndexInfo;
 import io.cutline.metadata.NamedCut;
@@ -148,9 +149,10 @@ final class Naming {
     private NamedCut describe(CutLease lease, ClusterState state, List<FormerNames.Former> renamed) {
         Cut cut = lease.cut();
         Map<String, List<String>> names = new TreeMap<>(Maps.transformValues(
-                state.indices(), index -> List.copyOf(index.aliases().keySet())));
+                state.shown().indices(), index -> List.copyOf(index.aliases().keySet())));
         renamed.forEach(former -> names.put(
                 former.names().getFirst(), former.names().stream().skip(1).toList()));
+        names.keySet().removeIf(Followers::isHidden);
         Set<String> own = indices.stream().map(IndexInfo::name).collect(Collectors.toSet());
         Set<String> outside = Maps.filterKeys(names, name -> !own.contains(name)).values().stream()
                 .flatMap(List::stream)
@@ -174,7 +176,10 @@ final class Naming {
         Cut cut = view.cut();
         if (!view.hasNamesOf(index, true)) {
             throw ErrorCode.CUT_DOES_NOT_COVER.error(
-                    "an alias of index [", index.name(), "] has changed since cut ", cut.id());
+                    "an alias of index [",
+                    index.name(),
+                    "] has changed, or it has been reshaped, since cut ",
+                    cut.id());
         }
         List<String> aliases = index.aliases().keySet().stream()
                 .filter(alias -> !aliasesOfOthers.contains(alias))

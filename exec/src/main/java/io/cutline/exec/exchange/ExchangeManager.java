@@ -149,7 +149,7 @@ public final class ExchangeManager {
 
     /** An index as it is now, if this node knows it. */
     Optional<IndexInfo> current(String name, UUID uuid) {
-        return catalog.state().index(name).filter(index -> index.uuid().equals(uuid));
+        return catalog.state().index(name, uuid);
     }
 
     LatencyTracker latency(int shape) {

@@ -5,6 +5,8 @@ import io.cutline.harness.check.faults.Nemesis;
 import io.cutline.harness.check.faults.Step;
 import io.cutline.harness.check.judge.Findings;
 import io.cutline.harness.check.probe.Extra;
+import io.cutline.harness.check.probe.Reshapes;
+import io.cutline.harness.check.seen.Notebook;
 import io.cutline.harness.local.Rig;
 import io.cutline.tools.util.Folders;
 import java.io.IOException;
@@ -129,7 +131,13 @@ public final class CheckCommand implements Callable<Integer> {
             return new Run(rig.cluster().nodes(), load, seed, folder)
                     .under((notebook, awaitRecovery, readAllThrough) -> new Nemesis(
                                     rig, notebook, faultSeconds.map(Duration::ofSeconds), random, readAllThrough)
-                            .deal(plan, awaitRecovery));
+                            .deal(plan, () -> awaitMoment(rig, notebook), awaitRecovery));
+        }
+    }
+
+    private void awaitMoment(Rig rig, Notebook notebook) {
+        if (load.extras.contains(Extra.RESHAPES)) {
+            Reshapes.awaitSeal(rig.cluster().rest(0), notebook);
         }
     }
 

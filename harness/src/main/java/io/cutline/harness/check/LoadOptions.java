@@ -60,7 +60,7 @@ final class LoadOptions {
             paramLabel = "NAME",
             showDefaultValue = Visibility.NEVER,
             description =
-                    "More clients, which run beside the faults: transactions, cursors, versions, schema, tools, lines, cuts, snapshots.")
+                    "More clients, which run beside the faults: transactions, cursors, versions, schema, tools, lines, cuts, snapshots, reshapes.")
     List<Extra> extras = new ArrayList<>();
 
     @Option(

@@ -18,7 +18,7 @@ import picocli.CommandLine.Parameters;
         name = "admin",
         description =
                 "Drains or forgets a node, takes back a deleted index, or goes on after losing replicas for good.",
-        subcommands = AdoptCommand.class)
+        subcommands = {AdoptCommand.class, ReshapeCommand.class})
 final class AdminCommand {
     @Option(
             names = "--http",

@@ -23,6 +23,10 @@ record RestClient(String address, Optional<Login> login) {
 
     /** The JSON of the reply, whatever its status. */
     JsonNode call(String method, String path, Duration timeout) throws IOException {
+        return call(method, path, Optional.empty(), timeout);
+    }
+
+    private JsonNode call(String method, String path, Optional<JsonNode> sent, Duration timeout) throws IOException {
         var connection = (HttpURLConnection) URI.create((login.isPresent() ? "https://" : "http://") + address + path)
                 .toURL()
                 .openConnection(java.net.Proxy.NO_PROXY);
@@ -36,6 +40,11 @@ record RestClient(String address, Optional<Login> login) {
             connection.setInstanceFollowRedirects(false);
             connection.setConnectTimeout((int) timeout.toMillis());
             connection.setReadTimeout((int) timeout.toMillis());
+            if (sent.isPresent()) {
+                connection.setDoOutput(true);
+                connection.setRequestProperty("Content-Type", "application/json");
+                Json.MAPPER.writeValue(connection.getOutputStream(), sent.get());
+            }
             if (connection.getResponseCode() == HttpURLConnection.HTTP_UNAUTHORIZED) {
                 throw new IllegalArgumentException(address + " refused CUTLINE_PASSWORD for user " + Login.user());
             }
@@ -60,7 +69,13 @@ record RestClient(String address, Optional<Login> login) {
 
     /** Throws unless the reply is the expected one. The lack of an error shows nothing, since a gateway may have answered. */
     JsonNode require(String method, String path, Duration timeout, Predicate<JsonNode> isExpected) throws IOException {
-        JsonNode reply = call(method, path, timeout);
+        return require(method, path, Optional.empty(), timeout, isExpected);
+    }
+
+    JsonNode require(
+            String method, String path, Optional<JsonNode> body, Duration timeout, Predicate<JsonNode> isExpected)
+            throws IOException {
+        JsonNode reply = call(method, path, body, timeout);
         if (reply.at("/error/reason").isTextual()) {
             throw new IOException(reply.at("/error/reason").asText());
         } else if (!isExpected.test(reply)) {

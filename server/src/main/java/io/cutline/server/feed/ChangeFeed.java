@@ -7,8 +7,10 @@ import io.cutline.core.ErrorCode;
 import io.cutline.core.wire.WireLevel;
 import io.cutline.cut.CutLease;
 import io.cutline.cut.Cuts;
+import io.cutline.cut.ReadView;
 import io.cutline.metadata.GroupInfo;
 import io.cutline.metadata.IndexInfo;
+import io.cutline.metadata.MetadataView;
 import io.cutline.shard.Write;
 import io.cutline.shard.feed.ChangePage;
 import io.cutline.shard.feed.FeedPosition;
@@ -53,15 +55,26 @@ public final class ChangeFeed {
     }
 
     /** @param charge is told of the bytes of changes before they are asked for, and may refuse them */
-    public Page read(Wanted wanted, LongConsumer charge) {
+    public Page read(Wanted wanted, MetadataView catalog, LongConsumer charge) {
         IndexInfo index = requireReadable(wanted.index());
         FeedCursor from = wanted.after().orElseGet(() -> beginning(index));
         from.requireFits(index);
-        var cutWanted =
-                new Cuts.Wanted(List.of(index), from.cutId(), wanted.after().isEmpty(), MAX_STALENESS);
+        var cutWanted = new Cuts.Wanted(
+                List.of(index),
+                from.cutId(),
+                wanted.after().isEmpty(),
+                MAX_STALENESS,
+                ReadView.leastVersion(index, false));
         try (CutLease lease = cuts.acquire(cutWanted).join()) {
+            ReadView view = ReadView.at(lease.cut(), catalog, CompletableFuture::join);
+            if (view.state()
+                    .current(index)
+                    .filter(now -> !now.name().equals(index.name()) || !view.hasNamesOf(now, false))
+                    .isPresent()) {
+                throw ErrorCode.CUT_UNAVAILABLE.error("[", index.name(), "] has just been reshaped: ask again");
+            }
             long[] cut = lease.cut().seqNos(index);
-            List<PageRequest> requests = share(wanted.mostChanges(), from, cut);
+            List<PageRequest> requests = share(wanted.mostChanges(), from.shards(), cut);
             List<ChangePage.Read> pages = pages(wanted, requests, charge);
             List<FeedPosition> next = pages.stream().map(ChangePage.Read::next).toList();
             boolean isWhole = IntStream.range(0, cut.length)
@@ -72,6 +85,12 @@ public final class ChangeFeed {
                     isWhole,
                     cut);
         }
+    }
+
+    /** For a follower that needs no cut. No number may be below that of an earlier call. */
+    public List<ChangePage.Read> readThrough(
+            IndexInfo index, List<FeedPosition> from, long[] seqNos, Optional<String> feed, int mostChanges) {
+        return pages(new Wanted(index, Optional.empty(), feed, mostChanges), share(mostChanges, from, seqNos), _ -> {});
     }
 
     /** Ends a named feed's hold on deletes, if it has one. */
@@ -105,9 +124,9 @@ public final class ChangeFeed {
     }
 
     /** The shards that are furthest behind come first. A long copy then reads few shards for each page, and much of each. */
-    private static List<PageRequest> share(int mostChanges, FeedCursor from, long[] cut) {
+    private static List<PageRequest> share(int mostChanges, List<FeedPosition> from, long[] cut) {
         IntFunction<Long> backlog =
-                shard -> Math.max(0, cut[shard] - from.shards().get(shard).afterSeqNo());
+                shard -> Math.max(0, cut[shard] - from.get(shard).afterSeqNo());
         PageRequest[] requests = new PageRequest[cut.length];
         int left = mostChanges;
         for (int shard : IntStream.range(0, cut.length)
@@ -115,7 +134,7 @@ public final class ChangeFeed {
                 .sorted(Comparator.comparingLong(each -> -backlog.apply(each)))
                 .toList()) {
             int most = (int) Math.min(left, backlog.apply(shard));
-            requests[shard] = new PageRequest(shard, from.shards().get(shard), cut[shard], most);
+            requests[shard] = new PageRequest(shard, from.get(shard), cut[shard], most);
             left -= most;
         }
         return List.of(requests);

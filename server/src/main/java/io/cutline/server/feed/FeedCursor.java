@@ -19,7 +19,7 @@ import java.util.zip.CRC32C;
  */
 public record FeedCursor(UUID index, int epoch, long cutId, List<FeedPosition> shards) {
     /** Throws unless it can go on in this index. */
-    void requireFits(IndexInfo now) {
+    public void requireFits(IndexInfo now) {
         if (!index.equals(now.uuid())) {
             throw ChangeFeed.mustBeginAgain("the position is in another index than today's [" + now.name() + "]");
         }

@@ -173,7 +173,7 @@ public final class AliasEndpoints {
         List<String> plain = Lists.filter(names, name -> !name.contains("*") && !Glob.takesAway(name, names));
         plain.forEach(name -> request.caller().require(Right.READ, name));
         ClusterState readable =
-                catalog.sync().join().withOnly(index -> request.caller().may(Right.READ, index));
+                catalog.sync().join().shown().withOnly(index -> request.caller().may(Right.READ, index));
         plain.stream().filter(name -> readable.named(name).isEmpty()).forEach(readable::requireIndex);
         ObjectNode json = Json.object();
         for (IndexInfo index : readable.indices().values()) {

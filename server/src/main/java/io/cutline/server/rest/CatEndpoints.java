@@ -179,7 +179,8 @@ public final class CatEndpoints {
         Health health = currentHealth();
         CatTable table = new CatTable("health", "index", "uuid", "pri", "rep", "docs.count");
         Map<String, Long> documents = health.documents();
-        ClusterState readable = health.state().withOnly(name -> request.caller().may(Right.MONITOR, name));
+        ClusterState readable =
+                health.state().shown().withOnly(name -> request.caller().may(Right.MONITOR, name));
         for (IndexInfo index : readable.indices().values()) {
             List<Health.Replica> replicas = health.replicas().stream()
                     .filter(replica -> replica.index().equals(index.name()))

@@ -133,6 +133,8 @@ public final class ClusterEndpoints {
         // They name indices.
         if (request.caller().may(Right.MONITOR, Rights.EVERY_INDEX)) {
             health.problems().forEach(json.putArray("problems")::add);
+            ReshapeEndpoints.advice(health)
+                    .forEach(line -> json.withArrayProperty("advice").add(line));
         }
         return Reply.of(timedOut ? 408 : 200, json);
     }

@@ -44,6 +44,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -141,9 +142,10 @@ public final class DocumentEndpoints {
         String id = Action.checkedId(request.segment("id"));
         IndexInfo index = readable(documents, request, request.segment("index"));
         SourceFilter filter = SourceFilter.of(request, MissingNode.getInstance());
-        Lookup lookup = lookUp(request, index, id, filter).join();
+        Seen seen = lookUp(request, index, id, filter).join();
         return new Reply.Streamed(
-                lookup instanceof Lookup.Found ? 200 : 404, json -> write(json, request, index, id, lookup, filter));
+                seen.lookup() instanceof Lookup.Found ? 200 : 404,
+                json -> write(json, request, seen.index(), id, seen.lookup(), filter));
     }
 
     private Reply tombstones(Request request) {
@@ -154,7 +156,9 @@ public final class DocumentEndpoints {
         }
         long from = Conditions.count("from_seq_no", request.param("from_seq_no").orElse("0"));
         Documents.TombstonePage page = documents
-                .tombstones(index, (int) shard, from, TOMBSTONES_IN_A_PAGE)
+                .rerouting()
+                // It waits at a seal, but goes to no other index, whose shards would be others.
+                .read(index, _ -> documents.tombstones(index, (int) shard, from, TOMBSTONES_IN_A_PAGE))
                 .join();
         return new Reply.Streamed(200, json -> {
             json.writeStartObject();
@@ -182,13 +186,21 @@ public final class DocumentEndpoints {
         return index;
     }
 
-    private CompletableFuture<Lookup> lookUp(Request request, IndexInfo index, String id, SourceFilter filter) {
+    /** @param index the one that answered, which a reshape may have put in the place of the one that was asked */
+    private record Seen(IndexInfo index, Lookup lookup) {}
+
+    private CompletableFuture<Seen> lookUp(Request request, IndexInfo index, String id, SourceFilter filter) {
         // It arrives in a message, and is copied out of that. A filter makes text of it, and then more text.
-        return documents.get(index, id, bytes -> {
+        IntConsumer makeRoom = bytes -> {
             synchronized (request.memory()) {
                 request.memory().growAtMost((filter.keepsAll() ? 2L : 8L) * bytes);
             }
-        });
+        };
+        return documents
+                .rerouting()
+                .read(
+                        index,
+                        holder -> documents.get(holder, id, makeRoom).thenApply(lookup -> new Seen(holder, lookup)));
     }
 
     private record Wanted(String index, String id, SourceFilter filter) {}
@@ -209,8 +221,8 @@ public final class DocumentEndpoints {
                                         name -> CompletableFuture.supplyAsync(
                                                 () -> readable(documents, request, name), Runnable::run))
                                 .thenCompose(index -> lookUp(request, index, each.id(), each.filter())
-                                        .<Reply.Writer>thenApply(lookup ->
-                                                out -> write(out, request, index, each.id(), lookup, each.filter())))
+                                        .<Reply.Writer>thenApply(seen -> out -> write(
+                                                out, request, seen.index(), each.id(), seen.lookup(), each.filter())))
                                 .exceptionally(failure -> out -> write(out, each, CutlineException.of(failure))))
                         .toList();
                 // None may still be charging the request's memory if the client turns out to have gone.
@@ -320,7 +332,8 @@ public final class DocumentEndpoints {
         List<IndexInfo> indices = named(request);
         HiddenNames.requireNoneMatched(IndexNames.split(givenNames(request)), indices, catalog.state());
         long count = indices.stream()
-                .mapToLong(index -> documents.count(index).join())
+                .mapToLong(index ->
+                        documents.rerouting().read(index, documents::count).join())
                 .sum();
         return new Reply.Streamed(200, json -> {
             json.writeStartObject();

@@ -8,6 +8,7 @@ import io.cutline.core.ErrorCode;
 import io.cutline.core.access.Right;
 import io.cutline.cut.Cuts;
 import io.cutline.metadata.IndexInfo;
+import io.cutline.metadata.MetadataView;
 import io.cutline.server.feed.ChangeFeed;
 import io.cutline.server.feed.FeedCursor;
 import io.cutline.server.http.Json;
@@ -24,10 +25,12 @@ public final class FeedEndpoints {
     private static final int USUAL_SIZE = 10_000;
     private static final int LARGEST_SIZE = 100_000;
 
+    private final MetadataView catalog;
     private final Documents documents;
     private final ChangeFeed feed;
 
-    public FeedEndpoints(Documents documents, Cuts cuts) {
+    public FeedEndpoints(MetadataView catalog, Documents documents, Cuts cuts) {
+        this.catalog = catalog;
         this.documents = documents;
         this.feed = new ChangeFeed(documents.feedCalls(), cuts);
     }
@@ -70,7 +73,8 @@ public final class FeedEndpoints {
         }
         var wanted = new ChangeFeed.Wanted(indexFor(request, name.isPresent()), after, name, sizeIn(body.path("size")));
         // They arrive in messages, and are copied out of those.
-        ChangeFeed.Page page = feed.read(wanted, bytes -> request.memory().growAtMost(2 * bytes));
+        ChangeFeed.Page page =
+                feed.read(wanted, catalog, bytes -> request.memory().growAtMost(2 * bytes));
         return new Reply.Streamed(200, json -> write(json, page, explain.asBoolean()));
     }
 

@@ -126,7 +126,7 @@ public final class IndexEndpoints {
 
     private Reply describeAll(Request request, String part) {
         ObjectNode json = Json.object();
-        catalog.sync().join().indices().values().stream()
+        catalog.sync().join().shown().indices().values().stream()
                 .filter(index -> index.open() && request.caller().may(Right.READ, index.name()))
                 .forEach(index -> json.set(index.name(), description(index, part)));
         return Reply.of(200, json);

@@ -65,9 +65,7 @@ final class SettingsJson {
                 && groups(flat) != now.groups()
                 && groups(flat) != index.groups().size()) {
             throw ErrorCode.UNSUPPORTED.error(
-                    GROUPS,
-                    " cannot be changed, since groups do not split or merge. Create an index with the number that you want,",
-                    " and copy the documents to it");
+                    GROUPS, " cannot be changed, since groups do not split or merge. Use POST of the index's _reshape");
         }
         requireUnchanged(flat, SHARDS, now.shards(), IndexSettings.DEFAULT.shards());
         requireUnchanged(flat, MAX_TERMS, now.maxTermsCount(), IndexSettings.DEFAULT.maxTermsCount());
@@ -90,7 +88,10 @@ final class SettingsJson {
     /** @param usual what a null asks for */
     private static void requireUnchanged(ObjectNode flat, String name, int value, int usual) {
         if (flat.has(name) && integer(flat, name, usual) != value) {
-            throw ErrorCode.BAD_REQUEST.error(name, " is fixed when an index is created");
+            throw ErrorCode.BAD_REQUEST.error(
+                    name,
+                    " is fixed when an index is created",
+                    name.equals(SHARDS) ? ". Use POST of its _reshape" : "");
         }
     }
 

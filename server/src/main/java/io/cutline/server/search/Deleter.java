@@ -59,7 +59,7 @@ final class Deleter {
         for (int i = 0; i < results.size(); i++) {
             if (!(results.get(i) instanceof WriteResult.Failed failed)) {
                 deleted++;
-            } else if (failed.code() == ErrorCode.OVERLOADED && mayRetry) {
+            } else if ((failed.code() == ErrorCode.OVERLOADED || failed.code() == ErrorCode.SEALED) && mayRetry) {
                 refused.add(deletes.get(i));
             } else {
                 boolean isConflict = failed.code() == ErrorCode.VERSION_CONFLICT;

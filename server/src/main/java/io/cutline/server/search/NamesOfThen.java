@@ -30,7 +30,11 @@ record NamesOfThen(NamedCut cut, ClusterState now) {
         List<String> found = cut.everyIndex().keySet().stream()
                 .filter(index -> wanted.test(of(index)))
                 .toList();
-        if (!Lists.map(cut.indicesIn(now), IndexInfo::name).containsAll(found)) {
+        if (!cut.indices().stream()
+                .filter(then -> then.in(now).isPresent())
+                .map(NamedCut.Covered::name)
+                .toList()
+                .containsAll(found)) {
             throw ErrorCode.CUT_DOES_NOT_COVER.error(
                     "cut [", cut.name(), "] does not cover every index that these names stood for");
         }

@@ -11,6 +11,7 @@ import io.cutline.cut.Cut;
 import io.cutline.cut.ReadView;
 import io.cutline.ingest.IndexNames;
 import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.Followers;
 import io.cutline.metadata.FormerNames;
 import io.cutline.metadata.IndexInfo;
 import io.cutline.metadata.MetadataView;
@@ -104,7 +105,7 @@ public final class Targets {
 
     /** The indices that may hold documents, that the caller may read, and that have a name or an alias of this pattern. */
     public static List<IndexInfo> matching(String pattern, ClusterState state, Caller caller) {
-        return state.indices().values().stream()
+        return state.shown().indices().values().stream()
                 .filter(index -> index.mayHoldDocuments() && caller.may(Right.READ, index.name()))
                 .filter(index -> isCalled(pattern, FormerNames.namesOf(index)))
                 .toList();
@@ -207,7 +208,9 @@ public final class Targets {
     }
 
     private boolean differsBy(FormerNames.Former former) {
-        boolean was = caller.may(Right.READ, former.names().getFirst()) && includes(former.names());
+        boolean was = !Followers.isHidden(former.names().getFirst())
+                && caller.may(Right.READ, former.names().getFirst())
+                && includes(former.names());
         boolean is = indices.stream().anyMatch(index -> index.uuid().equals(former.index()));
         return was != is || (is && readsAliases);
     }

@@ -125,6 +125,16 @@ public final class DocumentParser {
         }
     }
 
+    /** As {@link #cellsOfCopy}, for a source that its index has taken already. Its unmapped fields may be older than a rule against them. */
+    public Cells cellsOfAccepted(byte[] source) {
+        try {
+            return cellsOf(source);
+        } catch (CutlineException _) {
+            return Cells.of(
+                    source, read(source, paths, Reading.Purpose.ACCEPT_COPY).values());
+        }
+    }
+
     /** Null if there is none for it. */
     private Cells byTemplate(byte[] source) {
         Cells cells = source.length > MAX_SOURCE_BYTES ? null : templates.parse(source);

@@ -5,8 +5,12 @@ import java.io.IOException;
 
 /** What one replica offers to followers. Any thread may use it. */
 public interface ShardFeed {
+    ShardStanding standing();
+
     /** For a follower that has nothing. */
-    FeedPosition beginning();
+    default FeedPosition beginning() {
+        return standing().beginning();
+    }
 
     /**
      * Never leaves a change out: a page that is full ends early.

@@ -1,6 +1,7 @@
 package io.cutline.shard.store;
 
 import io.cutline.shard.feed.KeptDeletes;
+import io.cutline.shard.feed.Seal;
 import io.cutline.shard.numbering.Epochs;
 import io.cutline.shard.part.MappingHistory;
 import java.util.Map;
@@ -37,12 +38,13 @@ record CommitData(
         long clock = Long.parseLong(data.get("clock"));
         String expired = data.get("expired_through");
         Progress progress = new Progress(
-                Long.parseLong(data.get("log_index")),
-                Long.parseLong(data.get("max_seq_no")),
-                Long.parseLong(data.get("documents")),
-                new LogClock(clock, Long.parseLong(data.get("clock_offset"))),
-                expired == null ? clock - Progress.TOMBSTONE_MILLIS : Long.parseLong(expired),
-                Epochs.decode(data.getOrDefault("epochs", "")));
+                        Long.parseLong(data.get("log_index")),
+                        Long.parseLong(data.get("max_seq_no")),
+                        Long.parseLong(data.get("documents")),
+                        new LogClock(clock, Long.parseLong(data.get("clock_offset"))),
+                        expired == null ? clock - Progress.TOMBSTONE_MILLIS : Long.parseLong(expired),
+                        Epochs.decode(data.getOrDefault("epochs", "")))
+                .with(data.containsKey("seal") ? Seal.decode(data.get("seal")) : Seal.NONE);
         String kept = data.get("kept_deletes");
         return new CommitData(
                 kept == null ? progress : progress.with(KeptDeletes.decode(kept)),
@@ -86,6 +88,7 @@ record CommitData(
                 Map.entry("clock_offset", Long.toString(progress.clock().offsetMillis())),
                 Map.entry("expired_through", Long.toString(progress.expiredThroughMillis())),
                 Map.entry("kept_deletes", progress.keptDeletes().encode()),
+                Map.entry("seal", progress.seal().encode()),
                 Map.entry("epochs", progress.epochs().encode()),
                 Map.entry("numberings", numberings),
                 Map.entry(PINS, pins),

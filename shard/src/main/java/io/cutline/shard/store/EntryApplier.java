@@ -10,6 +10,7 @@ import io.cutline.shard.WriteResult;
 import io.cutline.shard.document.Cells;
 import io.cutline.shard.document.DocumentParser;
 import io.cutline.shard.document.Patch;
+import io.cutline.shard.feed.Seal;
 import io.cutline.shard.part.Newest;
 import io.cutline.shard.part.RowZones;
 import java.io.IOException;
@@ -68,6 +69,9 @@ final class EntryApplier {
 
     WriteResult apply(Write write) throws IOException {
         try {
+            if (progress.seal().isClosed() && write.needsOpenShard()) {
+                throw Seal.refusal();
+            }
             DocumentParser.checkId(write.id());
             Newest old = view.newest(write.id(), progress);
             return switch (write) {
@@ -88,6 +92,8 @@ final class EntryApplier {
                 case Write.Renumber renumber -> renumber(renumber);
                 case Write.Pinning pinning -> pin(pinning);
                 case Write.KeepDeletes hold -> keepDeletes(hold);
+                case Write.SetSeal order -> setSeal(order);
+                case Write.Copy copy -> copy(copy, old);
                 case Write.PinZones _ -> new WriteResult.Unchanged(new Version(progress.maxSeqNo(), term, 0));
             };
         } catch (CutlineException refused) {
@@ -133,6 +139,21 @@ final class EntryApplier {
     private WriteResult keepDeletes(Write.KeepDeletes hold) {
         progress = progress.with(progress.keptDeletes().with(hold.feed(), hold.sinceMillis()));
         return new WriteResult.Unchanged(new Version(progress.maxSeqNo(), term, 0));
+    }
+
+    private WriteResult setSeal(Write.SetSeal order) {
+        progress = progress.with(progress.seal().after(order));
+        return new WriteResult.Unchanged(new Version(progress.maxSeqNo(), term, 0));
+    }
+
+    private WriteResult copy(Write.Copy copy, Newest old) {
+        progress = progress.with(progress.seal().after(copy));
+        if (copy.source().isEmpty()) {
+            return remember(copy.id(), old, copy.version());
+        }
+        byte[] source = copy.source().get();
+        turn.growTo(bytesOfCopies(source.length));
+        return put(copy.id(), old, parsing(() -> parser.cellsOfAccepted(source)), copy.version());
     }
 
     private void requireRound(String id, int round) {
@@ -214,10 +235,15 @@ final class EntryApplier {
         if (!remembered) {
             return new WriteResult.NothingToDelete(Optional.ofNullable(old).map(Newest::version));
         }
+        return remember(delete.id(), old, number);
+    }
+
+    /** Leaves a tombstone, whether or not there was a document. */
+    private WriteResult remember(String id, Newest old, long number) {
+        boolean found = old instanceof Newest.Row;
         Version version = supersede(old, found ? -1 : 0, number);
         view.openMemtable()
-                .addTombstone(
-                        new BytesRef(delete.id()), version, progress.clock().millis());
+                .addTombstone(new BytesRef(id), version, progress.clock().millis());
         return found
                 ? new WriteResult.Applied(WriteResult.Effect.DELETED, version)
                 : new WriteResult.NothingToDelete(Optional.of(version));

@@ -11,6 +11,7 @@ import io.cutline.shard.Write;
 import io.cutline.shard.WriteResult;
 import io.cutline.shard.column.PartColumns;
 import io.cutline.shard.column.WarmSet;
+import io.cutline.shard.feed.Seal;
 import io.cutline.shard.feed.ShardFeed;
 import io.cutline.shard.numbering.EpochFiles;
 import io.cutline.shard.numbering.ShardNumberings;
@@ -285,6 +286,11 @@ public final class LuceneShard implements Shard, LiveShard {
     @Override
     public ShardPins pins() {
         return pins;
+    }
+
+    @Override
+    public Seal seal() {
+        return state.progress().seal();
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.cutline.shard.store;
 import io.cutline.shard.Pins;
 import io.cutline.shard.Shard;
 import io.cutline.shard.feed.KeptDeletes;
+import io.cutline.shard.feed.Seal;
 import io.cutline.shard.numbering.Epochs;
 import java.time.Duration;
 
@@ -20,7 +21,8 @@ record Progress(
         long expiredThroughMillis,
         Epochs epochs,
         Pins pins,
-        KeptDeletes keptDeletes) {
+        KeptDeletes keptDeletes,
+        Seal seal) {
     /** The promised ten minutes, and one more for a few steps of the leaders' clocks. */
     static final long TOMBSTONE_MILLIS = Duration.ofMinutes(11).toMillis();
 
@@ -35,7 +37,8 @@ record Progress(
                 expiredThroughMillis,
                 epochs,
                 Pins.NONE,
-                KeptDeletes.none(expiredThroughMillis));
+                KeptDeletes.none(expiredThroughMillis),
+                Seal.NONE);
     }
 
     /** @param keepDeletesMillis how long tombstones are to last, if that is longer than usual */
@@ -50,7 +53,8 @@ record Progress(
                 expired,
                 epochs,
                 pins,
-                keptDeletes.at(now.millis(), expired));
+                keptDeletes.at(now.millis(), expired),
+                seal);
     }
 
     Progress afterWrite(int documentsAdded) {
@@ -62,18 +66,25 @@ record Progress(
                 expiredThroughMillis,
                 epochs,
                 pins,
-                keptDeletes);
+                keptDeletes,
+                seal);
     }
 
     Progress with(Epochs next) {
-        return new Progress(logIndex, maxSeqNo, documents, clock, expiredThroughMillis, next, pins, keptDeletes);
+        return new Progress(logIndex, maxSeqNo, documents, clock, expiredThroughMillis, next, pins, keptDeletes, seal);
     }
 
     Progress with(Pins next) {
-        return new Progress(logIndex, maxSeqNo, documents, clock, expiredThroughMillis, epochs, next, keptDeletes);
+        return new Progress(
+                logIndex, maxSeqNo, documents, clock, expiredThroughMillis, epochs, next, keptDeletes, seal);
     }
 
     Progress with(KeptDeletes next) {
-        return new Progress(logIndex, maxSeqNo, documents, clock, expiredThroughMillis, epochs, pins, next);
+        return new Progress(logIndex, maxSeqNo, documents, clock, expiredThroughMillis, epochs, pins, next, seal);
+    }
+
+    Progress with(Seal next) {
+        return new Progress(
+                logIndex, maxSeqNo, documents, clock, expiredThroughMillis, epochs, pins, keptDeletes, next);
     }
 }

@@ -15,6 +15,7 @@ import io.cutline.shard.feed.FeedPosition;
 import io.cutline.shard.feed.KeptDeletes;
 import io.cutline.shard.feed.PageRequest;
 import io.cutline.shard.feed.ShardFeed;
+import io.cutline.shard.feed.ShardStanding;
 import io.cutline.shard.part.Newest;
 import io.cutline.shard.scan.ColumnScanner;
 import java.io.IOException;
@@ -34,9 +35,9 @@ record StoredFeed(LuceneShard shard, ShardState state, ColumnCache cache) implem
             List.of(0, 1, 2, 3));
 
     @Override
-    public FeedPosition beginning() {
+    public ShardStanding standing() {
         Progress now = state.progress();
-        return new FeedPosition(-1, now.maxSeqNo(), now.clock().millis());
+        return new ShardStanding(now.maxSeqNo(), now.clock().millis(), now.documents(), now.seal());
     }
 
     @Override

@@ -111,7 +111,12 @@ final class Model {
             case Write.Index index -> index.expected();
             case Write.Update update -> update.expected();
             case Write.Delete delete -> delete.expected();
-            case Write.Renumber _, Write.Pinning _, Write.PinZones _, Write.KeepDeletes _ -> Optional.empty();
+            case Write.Renumber _,
+                    Write.Pinning _,
+                    Write.PinZones _,
+                    Write.KeepDeletes _,
+                    Write.SetSeal _,
+                    Write.Copy _ -> Optional.empty();
             case Write.Create _ -> Optional.empty();
             case Write.UpdateBySpelling update -> update.expected();
         };
@@ -134,7 +139,9 @@ final class Model {
                     Write.Renumber _,
                     Write.Pinning _,
                     Write.PinZones _,
-                    Write.KeepDeletes _ -> Optional.empty();
+                    Write.KeepDeletes _,
+                    Write.SetSeal _,
+                    Write.Copy _ -> Optional.empty();
         };
         if (external.isPresent() && version(id).isPresent()) {
             long least = version(id).orElseThrow().number() + (external.get().orEqual() ? 0 : 1);
@@ -148,7 +155,13 @@ final class Model {
             case Write.Update update ->
                 old == null ? parse(update.upsert().orElseThrow()) : merge(old.deepCopy(), parse(update.doc()));
             case Write.UpdateBySpelling _ -> throw new IllegalArgumentException("the model replays no old log");
-            case Write.Delete _, Write.Renumber _, Write.Pinning _, Write.PinZones _, Write.KeepDeletes _ -> null;
+            case Write.Delete _,
+                    Write.Renumber _,
+                    Write.Pinning _,
+                    Write.PinZones _,
+                    Write.KeepDeletes _,
+                    Write.SetSeal _,
+                    Write.Copy _ -> null;
         };
         if (source == null && old == null && external.isEmpty() && mapping.keepDeletesMillis() == 0) {
             return new WriteResult.NothingToDelete(version(id));

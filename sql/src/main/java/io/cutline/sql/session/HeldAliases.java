@@ -3,7 +3,10 @@ package io.cutline.sql.session;
 import com.google.common.collect.Maps;
 import io.cutline.core.CutlineException;
 import io.cutline.core.data.Mapping;
+import io.cutline.cut.Cut;
+import io.cutline.cut.ReadView;
 import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.Followers;
 import io.cutline.metadata.IndexInfo;
 import io.cutline.metadata.MetadataView;
 import io.cutline.metadata.NamedCut;
@@ -17,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -74,6 +78,13 @@ final class HeldAliases implements MetadataView {
             held = current.state();
         }
         holdViews();
+    }
+
+    /** If names are held, undoes a switch of a reshape that came between the held cut and them. */
+    synchronized void nameAsAt(Cut cut) {
+        if (held != null) {
+            held = new ReadView(cut, held).namedAsAtTheCut();
+        }
     }
 
     synchronized void holdViews() {
@@ -202,9 +213,22 @@ final class HeldAliases implements MetadataView {
                 : index;
     }
 
-    private ClusterState asHeld(ClusterState present, String cutName) {
-        ClusterState now = heldMappings.isEmpty() ? present : present.withEachIndex(this::withHeldFields);
+    private ClusterState asHeld(ClusterState whole, String cutName) {
         ClusterState then = held;
+        ClusterState named = then == null
+                ? whole
+                : Followers.withNamesBack(
+                        whole,
+                        (holder, follower) -> then.index(holder.name())
+                                .filter(old -> old.uuid().equals(follower.uuid()))
+                                .map(old -> OptionalLong.of(old.namedIn()))
+                                .orElseGet(() -> OptionalLong.empty()));
+        return asHeld(named, then, cutName).shown();
+    }
+
+    /** @param then null unless names are held */
+    private ClusterState asHeld(ClusterState present, ClusterState then, String cutName) {
+        ClusterState now = heldMappings.isEmpty() ? present : present.withEachIndex(this::withHeldFields);
         boolean isCurrent = then == null || then.version() == now.version();
         Optional<NamedCut> named = cutName.isEmpty() ? Optional.empty() : NamedCut.readyAs(cutName, now);
         if (named.isPresent()) {

@@ -49,7 +49,8 @@ final class HeldCut implements AutoCloseable {
         } else if (cut.id() < wanted.leastId() && wanted.leastId() != leastId) {
             throw ErrorCode.CUT_DOES_NOT_COVER.error(whose, cut.id(), " is older than cutline.min_cut");
         } else if (cut.metadataVersion() < wanted.leastVersion()) {
-            throw ErrorCode.CUT_DOES_NOT_COVER.error("an alias has changed since ", whose, cut.id());
+            throw ErrorCode.CUT_DOES_NOT_COVER.error(
+                    "an alias has changed, or an index has been reshaped, since ", whose, cut.id());
         }
         for (IndexInfo index : wanted.indices()) {
             if (!cut.covers(index)) {

@@ -267,6 +267,7 @@ final class Queries implements QueryResult.Owner {
      * cut may hold writes to a new field, so the plan is checked afterwards as well.
      */
     private Snapshot snapshot(PreparedQuery query, CancellationToken watch) {
+        boolean isFirstOfItsCut = transaction.isYetToHoldCut();
         while (true) {
             Optional<List<IndexInfo>> indices = confirmedIndicesOf(query, watch);
             try {
@@ -286,6 +287,10 @@ final class Queries implements QueryResult.Owner {
                 if (indicesOf(query).isPresent()) {
                     throw e;
                 }
+            }
+            if (isFirstOfItsCut) {
+                // Nothing has been read at it, and the next plan may need a newer one.
+                transaction.dropCut();
             }
             watch.check();
             query.planAgain(watch);
@@ -307,7 +312,9 @@ final class Queries implements QueryResult.Owner {
     private Optional<List<IndexInfo>> fitLeased(PreparedQuery query, Cut cut, CancellationToken watch) {
         ClusterState leased = ReadView.at(cut, host.catalog(), watch::await).state();
         AskedCut.requireUndeleted(cut, leased);
-        ClusterState state = transaction.holdNames() ? host.catalog().state() : leased;
+        boolean holdsNames = transaction.holdNames();
+        host.aliases().nameAsAt(cut);
+        ClusterState state = holdsNames ? host.catalog().state() : leased;
         Optional<List<IndexInfo>> fitting = query.indicesIn(state);
         if (fitting.isEmpty() && withAnyNewFields(query, state).isPresent()) {
             // The cut stays, since the next might bring new fields again. Fields that come after this plan are later

@@ -36,7 +36,11 @@ public final class SqlService implements Sessions {
             KeptByUsers kept,
             Caller caller) {
         Host seenBy(Caller other) {
-            HeldAliases own = new HeldAliases(catalog);
+            return seenBy(other, catalog);
+        }
+
+        Host seenBy(Caller other, MetadataView whole) {
+            HeldAliases own = new HeldAliases(whole);
             MetadataView readable = new ReadableCatalog(own, other);
             return new Host(
                     readable,
@@ -119,6 +123,15 @@ public final class SqlService implements Sessions {
      * @param isReady whether the node has what it had saved for its queries
      */
     public int replay(Duration limit, BooleanSupplier isReady) {
+        return replay(host, host.recent().samples(), limit, isReady);
+    }
+
+    /** The same for these queries, whose names mean what that catalog says. */
+    public int replayOn(MetadataView catalog, RecentQueries.Samples samples) {
+        return replay(host.seenBy(Caller.UNRESTRICTED, catalog), samples, QueryReplay.LONGEST, () -> true);
+    }
+
+    private static int replay(Host host, RecentQueries.Samples samples, Duration limit, BooleanSupplier isReady) {
         // Replayed queries are not noted, or they would never grow old.
         Host unnoted = new Host(
                 host.catalog(),
@@ -134,6 +147,6 @@ public final class SqlService implements Sessions {
                 host.cutKeys(),
                 host.kept(),
                 host.caller());
-        return new QueryReplay(unnoted, host.recent().samples(), limit, isReady).run();
+        return new QueryReplay(unnoted, samples, limit, isReady).run();
     }
 }

@@ -37,13 +37,18 @@ public final class Nemesis {
         this.readAllThrough = readAllThrough;
     }
 
-    /** Throws if the cluster does not recover from one of them. */
-    public void deal(List<Step> plan, Runnable awaitRecovery) {
+    /**
+     * Throws if the cluster does not recover from one of them.
+     *
+     * @param awaitMoment is run just before each
+     */
+    public void deal(List<Step> plan, Runnable awaitMoment, Runnable awaitRecovery) {
         for (Step step : plan) {
             notebook.sleep(CALM);
             Fault fault = step.fault();
             Roles.Aim aim = step.aim().orElseGet(() -> Roles.Aim.byLot(random));
             int victim = new Roles(rig.cluster()).choose(aim, random);
+            awaitMoment.run();
             long from = notebook.now();
             System.out.printf(
                     "%10s  %s, aimed at node %d as %s (%s)%n", Span.seconds(from), step, victim, aim, Instant.now());

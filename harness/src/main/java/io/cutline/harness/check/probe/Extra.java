@@ -17,5 +17,7 @@ public enum Extra {
     /** Cuts are named, read and deleted, and some are kept through every fault. */
     CUTS,
     /** Snapshots are made, restored, read and deleted. It needs {@code cutline.snapshot_root}. */
-    SNAPSHOTS
+    SNAPSHOTS,
+    /** Two indices are reshaped and reverted beside writes and joins. Each fault waits until one of them is sealed. */
+    RESHAPES
 }

@@ -72,6 +72,9 @@ public final class Probes {
         if (extras.contains(Extra.SNAPSHOTS)) {
             Snapshots.createRepository(nodes.getFirst().rest());
         }
+        if (extras.contains(Extra.RESHAPES)) {
+            Reshapes.createIndices(nodes.getFirst().rest());
+        }
         if (extras.contains(Extra.VERSIONS)) {
             ExternalVersions.createIndex(nodes.getFirst().rest(), shards);
         }
@@ -103,10 +106,22 @@ public final class Probes {
                     case LINES -> clients.add(new LineItems(this, nodes, notebook, random));
                     case CUTS -> clients.add(new NamedCuts(this, nodes, reads, notebook, random));
                     case SNAPSHOTS -> clients.add(new Snapshots(this, nodes, reads, notebook, random));
+                    case RESHAPES -> clients.addAll(reshaping(node, seeds, random));
                     case SCHEMA -> clients.add(() -> keepMakingIndices(reads, random));
                     case TOOLS -> {} // These are clients for the whole cluster, and no probes.
                 }
             }
+        }
+        return clients;
+    }
+
+    private List<Runnable> reshaping(int node, SplittableRandom seeds, RandomGenerator forWrites) {
+        var chain = new ReshapedChain(node, nodes, notebook);
+        RandomGenerator forReads = seeds.split();
+        List<Runnable> clients =
+                new ArrayList<>(List.of(() -> chain.keepWriting(forWrites), () -> chain.keepReading(forReads)));
+        if (node == 0) {
+            clients.add(new Reshapes(nodes, notebook, seeds.split()));
         }
         return clients;
     }

@@ -24,6 +24,7 @@ public enum Promise {
     REPEATABLE_READ("REPEATABLE READ"),
     NAMED_CUTS("Named cuts"),
     SNAPSHOTS("Snapshots"),
+    RESHAPES("Reshapes"),
     LOST_SHARD_IS_NAMED("A lost shard is named"),
     SCHEMA("Indices and mappings"),
     TOOLS("Tools move data whole"),

@@ -1,0 +1,269 @@
+package io.cutline.acceptance.clients;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cutline.harness.local.LocalCluster;
+import io.cutline.tools.client.Json;
+import io.cutline.tools.client.RestClient;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** What clients see of {@code _reshape}. The fault check has it beside writes and faults. */
+class ReshapeTest {
+    private static final Duration PATIENCE = Duration.ofMinutes(3);
+
+    private static LocalCluster cluster;
+    private static RestClient rest;
+
+    @BeforeAll
+    static void start() {
+        cluster = LocalCluster.ofNodes(3).heap("768m").start();
+        rest = cluster.rest(0);
+    }
+
+    @AfterAll
+    static void stop() {
+        cluster.close();
+    }
+
+    private static void create(String index, String type) {
+        rest.put("/" + index, """
+                        {"settings": {"number_of_shards": 2, "number_of_groups": 2}, "aliases": {"%s_alias": {}}, "mappings": {"dynamic": true,
+                         "properties": {"n": {"type": "%s"}, "at": {"type": "date"}}}}""".formatted(index, type)).require();
+        rest.bulk(
+                        "/" + index + "/_bulk",
+                        IntStream.range(0, 50)
+                                .mapToObj(id -> "{\"index\": {\"_id\": \"%d\"}}\n{\"n\": %d, \"at\": \"2026-01-01\"}\n"
+                                        .formatted(id, id))
+                                .collect(Collectors.joining()))
+                .require();
+    }
+
+    /** A starved machine needs a long pause. */
+    private static RestClient.Response reshape(String index, String params, String changes) {
+        return rest.post("/" + index + "/_reshape" + params, "{\"max_pause\": \"10s\", " + changes + "}");
+    }
+
+    private static String retype(String type) {
+        return "\"mappings\": {\"properties\": {\"n\": {\"type\": \"" + type + "\"}}}";
+    }
+
+    private static JsonNode latest(String query) {
+        return rest.post("/_sql", Json.write(Map.of("query", query, "freshness", "latest")))
+                .require();
+    }
+
+    private static JsonNode awaitStatus(String index, Predicate<JsonNode> wanted) {
+        return await().atMost(PATIENCE)
+                .until(() -> rest.get("/" + index + "/_reshape").json(), wanted);
+    }
+
+    @Test
+    void documentsKeepTheirVersionsAndTheWayBackKeepsEveryWrite() {
+        create("orders", "integer");
+        rest.put("/orders/_doc/ext?version=70&version_type=external", "{\"n\": 1}")
+                .require();
+        rest.delete("/orders/_doc/ext?version=71&version_type=external").require();
+        JsonNode before = rest.put("/orders/_doc/7", "{\"n\":  7 }").require();
+        String everything = "SELECT _id, \".version\", _source FROM orders_alias ORDER BY 1";
+        JsonNode rows = latest(everything).get("rows");
+        assertThat(rest.put("/orders/_doc/big", "{\"n\": 5000000000}").status()).isEqualTo(400);
+
+        reshape(
+                        "orders",
+                        "?wait_for_completion",
+                        "\"settings\": {\"number_of_shards\": 7, \"number_of_groups\": 3}, " + retype("long"))
+                .require();
+
+        assertThat(latest(everything).get("rows")).isEqualTo(rows);
+        assertThat(cluster.rest(1)
+                        .get("/orders/_settings")
+                        .require()
+                        .at("/orders/settings/index/number_of_shards")
+                        .asInt())
+                .isEqualTo(7);
+        assertThat(rest.put("/orders/_doc/ext?version=71&version_type=external", "{}")
+                        .status())
+                .isEqualTo(409);
+        JsonNode after = rest.get("/orders/_doc/7").require();
+        assertThat(after.get("_primary_term").asLong())
+                .isGreaterThan(before.get("_primary_term").asLong());
+        String conditional = "/orders/_doc/7?if_seq_no=%s&if_primary_term=%s";
+        assertThat(rest.put(conditional.formatted(after.get("_seq_no"), before.get("_primary_term")), "{}")
+                        .status())
+                .isEqualTo(409);
+        rest.put(conditional.formatted(after.get("_seq_no"), after.get("_primary_term")), "{\"n\": 8, \"fresh\": 3}")
+                .require();
+        rest.delete("/orders/_doc/8").require();
+
+        rest.put("/orders/_doc/big", "{\"n\": 5000000000}").require();
+        assertThat(rest.post("/orders/_reshape/_revert?wait_for_completion", "").body())
+                .contains("[big]", "do not fit");
+        rest.put("/orders/_doc/big", "{\"n\": 5}").require();
+        rows = latest(everything).get("rows");
+        awaitStatus("orders", now -> now.path("serving").asText().equals("old"));
+
+        assertThat(latest(everything).get("rows")).isEqualTo(rows);
+        assertThat(latest("SELECT sum(fresh) FROM orders").at("/rows/0/0").asInt())
+                .isEqualTo(3);
+        assertThat(rest.delete("/orders/_reshape")
+                        .require()
+                        .at("/kept/number_of_shards")
+                        .asInt())
+                .isEqualTo(2);
+        assertThat(rest.get("/orders/_reshape").status()).isEqualTo(404);
+        assertThat(rest.put("/orders/_doc/9", "{}").require().get("_version").asInt())
+                .isEqualTo(2);
+    }
+
+    @Test
+    void aMisfitIsNamedAndBlocksTheSwitchAndTheCopyIsHidden() {
+        create("codes", "keyword");
+        rest.put("/codes/_doc/odd", "{\"n\": \"none\"}").require();
+
+        RestClient.Response refusal =
+                reshape("codes", "?wait_for_completion", retype("long") + ", \"keep_old\": \"0s\"");
+
+        assertThat(refusal.status()).isEqualTo(409);
+        assertThat(refusal.body()).contains("[odd]");
+        assertThat(rest.get("/codes/_reshape").require().at("/misfits/0/_id").asText())
+                .isEqualTo("odd");
+        assertThat(rest.get("/_cat/reshapes?h=index,serving,misfits").body()).containsPattern("codes +old +1");
+        assertThat(reshape("codes", "", retype("long")).status()).isEqualTo(409);
+        for (String path : List.of("/_cat/indices", "/_alias", "/_mapping", "/*/_search?size=1000")) {
+            assertThat(rest.get(path).body()).as(path).contains("codes").doesNotContain("_reshape");
+        }
+        assertThat(latest("SELECT table_name FROM information_schema.tables").toString())
+                .contains("codes")
+                .doesNotContain("_reshape");
+        assertThat(rest.sql("SELECT * FROM \"_reshape:codes\"").status()).isEqualTo(404);
+        assertThat(rest.post(
+                                "/_aliases",
+                                "{\"actions\": [{\"add\": {\"index\": \"_reshape:codes\", \"alias\": \"x\"}}]}")
+                        .ok())
+                .isFalse();
+        assertThat(rest.get("/*codes/_count").require().get("count").asInt()).isEqualTo(51);
+
+        rest.delete("/codes/_doc/odd").require();
+        awaitStatus("codes", now -> now.path("status").asInt() == 404);
+        assertThat(latest("SELECT sum(n) FROM codes").at("/rows/0/0").asInt()).isEqualTo(49 * 25);
+    }
+
+    @Test
+    void aTransactionAndANamedCutGoOnReadingTheOldIndex() throws SQLException {
+        create("held", "long");
+        rest.put("/_cuts/before", "{\"indices\": [\"held\"]}").require();
+        reshape("held", "?wait_for_completion", retype("double") + ", \"switch\": \"manual\", \"keep_old\": \"0s\"")
+                .require();
+        String query = "SELECT count(*) || ' ' || max(_shard) || ' ' || max(n) / 2 FROM held";
+        try (Connection connection = cluster.nodes().get(1).connect();
+                Statement statement = connection.createStatement()) {
+            statement.execute("SET cutline.freshness = latest");
+            statement.execute("BEGIN ISOLATION LEVEL REPEATABLE READ");
+            assertThat(one(statement, query)).isEqualTo("50 1 24");
+
+            rest.post("/held/_reshape/_switch?wait_for_completion", "").require();
+            rest.delete("/held/_doc/0").require();
+
+            assertThat(one(statement, query)).isEqualTo("50 1 24");
+            assertThat(one(statement, query + "_alias")).isEqualTo("50 1 24");
+            statement.execute("COMMIT");
+            assertThat(one(statement, query)).isEqualTo("49 1 24.5");
+            statement.execute("SET cutline.cut = before");
+            assertThat(one(statement, query)).isEqualTo("50 1 24");
+        }
+        assertThat(rest.get("/hel*/_search?cut=before")
+                        .require()
+                        .at("/hits/total/value")
+                        .asInt())
+                .isEqualTo(50);
+        assertThat(rest.delete("/held/_reshape").body()).contains("named cuts");
+        rest.delete("/_cuts/before").require();
+        awaitStatus("held", now -> now.path("status").asInt() == 404);
+    }
+
+    @Test
+    void anAcceptedLossKeepsTheHiddenIndexWhichCanBeAdopted() {
+        create("lossy", "long");
+        String old = rest.get("/lossy/_settings")
+                .require()
+                .at("/lossy/settings/index/uuid")
+                .asText();
+        reshape("lossy", "?wait_for_completion", retype("double")).require();
+        cluster.awaitGreen();
+
+        rest.post("/lossy/_accept_data_loss", "").require();
+
+        assertThat(rest.get("/lossy/_reshape").require().get("stage").asText()).isEqualTo("stopped");
+        assertThat(rest.post("/lossy/_reshape/_revert", "").status()).isEqualTo(409);
+        assertThat(rest.delete("/lossy/_reshape").body()).contains("force=true");
+        rest.delete("/lossy/_reshape?force=true").require();
+        rest.put("/lossy/_doc/1", "{}").require();
+        await().atMost(PATIENCE)
+                .until(() -> rest.get("/_adopt")
+                        .require()
+                        .get("indices")
+                        .valueStream()
+                        .anyMatch(index -> index.get("uuid").asText().equals(old)
+                                && index.get("replicas").size() == 6));
+        rest.post("/_adopt/lossy-" + old + "?as=former&wait_for_completion", "").require();
+        // Its shards were sealed when they were set aside.
+        assertThat(rest.put("/former/_doc/1", "{}").require().get("_version").asInt())
+                .isEqualTo(2);
+        assertThat(rest.get("/former/_count").require().get("count").asInt()).isEqualTo(50);
+    }
+
+    private static String one(Statement statement, String query) throws SQLException {
+        try (ResultSet rows = statement.executeQuery(query)) {
+            assertThat(rows.next()).isTrue();
+            return rows.getString(1);
+        }
+    }
+
+    @Test
+    void whatCannotBeDoneIsRefusedAtOnceAndADeletionTakesBoth() {
+        create("gone", "long");
+        rest.sql("CREATE VIEW total AS SELECT sum(n) FROM gone").require();
+        Map<String, String> refusals = Map.of(
+                retype("keyword"),
+                "view \\\"total\\\"",
+                retype("nested"),
+                "nested",
+                "\"mappings\": {\"properties\": {\"m\": {\"type\": \"long\"}}}",
+                "no field [m]",
+                "\"settings\": {\"number_of_replicas\": 0}",
+                "number_of_replicas",
+                "\"settings\": {\"number_of_groups\": 3}",
+                "number_of_groups",
+                "\"settings\": {}",
+                "needs [settings]");
+        refusals.forEach((changes, reason) ->
+                assertThat(reshape("gone", "", changes).body()).contains(reason));
+        String more = "\"settings\": {\"number_of_shards\": 3}, \"switch\": \"manual\"";
+        assertThat(reshape("gone_alias", "", more).body()).contains("is an alias");
+        assertThat(reshape("gone", "?dry_run", more)
+                        .require()
+                        .get("number_of_shards")
+                        .asInt())
+                .isEqualTo(3);
+        assertThat(rest.get("/gone/_reshape").status()).isEqualTo(404);
+
+        reshape("gone", "?wait_for_completion", more).require();
+        rest.delete("/gone").require();
+
+        assertThat(rest.get("/_cat/shards").body()).doesNotContain("gone");
+    }
+}

@@ -1,0 +1,63 @@
+package io.cutline.metadata;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.BiFunction;
+
+/** The hidden indices of {@link Reshape}s. They are placed, repaired and cut like any other, under names that no client can use. */
+public final class Followers {
+    static final String PREFIX = "_reshape:";
+
+    private Followers() {}
+
+    public static boolean isHidden(String name) {
+        return name.startsWith(PREFIX);
+    }
+
+    /** A holder's name for its follower's, and the other way round. */
+    public static String otherName(String name) {
+        return isHidden(name) ? name.substring(PREFIX.length()) : PREFIX + name;
+    }
+
+    public static Optional<IndexInfo> of(IndexInfo holder, ClusterState state) {
+        return state.index(otherName(holder.name()));
+    }
+
+    /** The indices that are being reshaped. */
+    public static List<IndexInfo> holders(ClusterState state) {
+        return state.followers().stream()
+                .flatMap(follower -> state.index(otherName(follower.name())).stream())
+                .toList();
+    }
+
+    /** Whichever index has the documents and the name of that one now. Empty if they have been deleted. */
+    public static Optional<IndexInfo> holderFor(IndexInfo then, ClusterState state) {
+        return state.index(then.name()).filter(now -> now.line().equals(then.line()));
+    }
+
+    /**
+     * The state for a reader of an earlier time, in which each follower that then held its name has it again.
+     *
+     * @param heldSince takes a holder and its follower. It gives the version from which the follower counts as named, if it is to be
+     */
+    public static ClusterState withNamesBack(
+            ClusterState state, BiFunction<IndexInfo, IndexInfo, OptionalLong> heldSince) {
+        ClusterState shown = state;
+        for (IndexInfo holder : holders(state)) {
+            IndexInfo follower = of(holder, state).orElseThrow();
+            OptionalLong since = heldSince.apply(holder, follower);
+            if (since.isPresent()) {
+                shown = traded(
+                        shown, holder, follower.with(follower.tenureSoFar().since(since.getAsLong())));
+            }
+        }
+        return shown;
+    }
+
+    static ClusterState traded(ClusterState state, IndexInfo holder, IndexInfo follower) {
+        return state.withIndex(follower.named(holder.name()).withAliases(holder.aliases(), holder.aliasedIn()))
+                .withIndex(holder.named(follower.name()).withAliases(Map.of(), 0));
+    }
+}

@@ -1,0 +1,112 @@
+package io.cutline.server.cli;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.net.UrlEscapers;
+import io.cutline.server.http.Json;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Begins a reshape, and shows how far it has got. */
+@Command(
+        name = "reshape",
+        description = {
+            "Changes the shards, groups or types of a live index, and waits for the switch.",
+            "With no option it watches the reshape that is under way. That goes on if the command is interrupted."
+        })
+final class ReshapeCommand implements Callable<Integer> {
+    private static final Duration TIMEOUT = Duration.ofMinutes(2);
+    private static final Duration LOOK_EVERY = Duration.ofSeconds(1);
+    private static final int BAR = 30;
+
+    @CommandLine.ParentCommand
+    AdminCommand admin;
+
+    @Parameters(paramLabel = "INDEX")
+    String index;
+
+    @Option(names = "--shards", paramLabel = "N", description = "The new number_of_shards.")
+    Optional<Integer> shards = Optional.empty();
+
+    @Option(names = "--groups", paramLabel = "N", description = "The new number_of_groups.")
+    Optional<String> groups = Optional.empty();
+
+    @Option(
+            names = "--type",
+            paramLabel = "FIELD=TYPE",
+            description = "A field's new type, with no options. It may be repeated.")
+    Map<String, String> types = new LinkedHashMap<>();
+
+    @Option(names = "--revert", description = "Goes back to the old index, with every write since.")
+    boolean reverts;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        RestClient rest = new RestClient(admin.http);
+        String path = "/" + UrlEscapers.urlPathSegmentEscaper().escape(index) + "/_reshape";
+        ObjectNode body = Json.object();
+        shards.ifPresent(count -> body.withObjectProperty("settings").put("number_of_shards", count));
+        groups.ifPresent(count -> body.withObjectProperty("settings").put("number_of_groups", count));
+        types.forEach((field, type) ->
+                body.withObject("/mappings/properties").putObject(field).put("type", type));
+        if (reverts && !body.isEmpty()) {
+            throw new IllegalArgumentException("--revert takes no other option");
+        } else if (reverts || !body.isEmpty()) {
+            rest.require(
+                    "POST",
+                    reverts ? path + "/_revert" : path,
+                    Optional.of(body),
+                    TIMEOUT,
+                    reply -> reply.has("accepted"));
+        }
+        String shown = "";
+        while (true) {
+            JsonNode now = rest.require("GET", path, TIMEOUT, reply -> reply.has("stage"));
+            String line = describe(now);
+            if (!line.equals(shown)) {
+                System.out.println(line);
+            }
+            shown = line;
+            String stage = now.path("stage").asText();
+            if (stage.equals("stopped")
+                    || (!stage.equals("copying")
+                            && now.path("will_switch").asBoolean()
+                            && !now.path("misfits").isEmpty())) {
+                now.path("misfits").forEach(each -> System.err.println(each.path("_id") + ": " + each.path("reason")));
+                throw new IOException(
+                        stage.equals("stopped")
+                                ? "the reshape has stopped"
+                                : "the switch waits until those documents are changed or deleted");
+            } else if (!now.path("will_switch").asBoolean()
+                    && List.of("ready", "keeping").contains(stage)) {
+                System.out.println("The " + now.path("serving").asText() + " index serves, and the other follows it.");
+                return 0;
+            }
+            Thread.sleep(LOOK_EVERY);
+        }
+    }
+
+    private static String describe(JsonNode reshape) {
+        long documents = reshape.path("documents").asLong();
+        long copied = Math.min(documents, reshape.path("copied").asLong());
+        String stage = reshape.path("stage").asText();
+        int filled = stage.equals("copying") ? (int) (BAR * copied / Math.max(1, documents)) : BAR;
+        return "[%s%s] %s, %,d of %,d documents%s"
+                .formatted(
+                        "#".repeat(filled),
+                        " ".repeat(BAR - filled),
+                        stage,
+                        copied,
+                        documents,
+                        reshape.hasNonNull("problem") ? ": " + reshape.get("problem") : "");
+    }
+}
