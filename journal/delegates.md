@@ -62,7 +62,7 @@ The gains of these were not timed apart.
 ## How we know
 
 `DelegatesSimulationTest` runs twelve nodes with delegates through crashes, pauses, partitions, deposed leaders, overtaking messages, and clocks that drift, jump and stand still.
-It requires that no lease outlasts its state, and that every state is one that the log had. 150 seeds passed. It catches three planted bugs: a delegate that answers from memory, one that mixes up answers, and one that asks once for all.
+It requires that no lease outlasts its state, and that every state is one that the log had. 200 seeds passed. It catches three planted bugs: a delegate that answers from memory, one that mixes up answers, and one that asks once for all.
 Its first judge was wrong. It dated a version by its commit, and in one seed of 40 the leader had yet to hear of that. It now goes by when a voter applied it.
 
 A dead, paused, slow or cut-off delegate costs no other node its lease or its place in the list. Nor does a leader that reaches only one delegate. Below wire level 9 nobody uses delegates.
@@ -70,8 +70,9 @@ The stopped delegate got past all that, since nodes fell back on the direct way.
 
 **The simulation hid one bug altogether.** The mend for the leader's queue held a poll's deadline against an earlier reading of the clock. In simulated time the two are equal. On real nodes the poll waited for the next change of the state, and leases lapsed.
 `rolling_upgrade.py` on eight nodes found it, as they finished the upgrade. The test's leaders now have clocks that move between readings.
+With that mended, the same run kept promises 1, 2, 3, 5 and 6. It still said `BUG`: the p99 of cuts' age was 1.9 s on a saturated machine, and one query met a broken pipe on a node that had restarted 13 s before. That was before delegates came into use, and we did not find its cause.
 
-`step.sh rehearse` ran 26 real processes that claimed one core each, and started together, with `-Dtests.knob=metadata.delegates_above=6`. They bore all five faults, no request failed, and 355 of 355 answers were right. The machine was saturated by other work, so its times say nothing.
+`step.sh rehearse` ran 32 real processes that claimed one core each, and started together, with `-Dtests.knob=metadata.delegates_above=6`. They bore all five faults, no request failed, and 363 of 363 answers were right. The machine was saturated by other work, so its times say nothing.
 
 ## The price, and what is left
 
