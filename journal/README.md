@@ -213,6 +213,8 @@ Every entry is listed below by subject, with the earlier or more basic ones firs
 - [A thousand nodes, apart from their queries](control-plane.md)
 - [Many small nodes](small-nodes.md)
 - [A thousand small nodes, simulated](thousand-simulated.md)
+- [A thousand small nodes, with the real plans](thousand-replayed.md)
+- [Delegates: one-core voters for a thousand nodes](delegates.md)
 - [A rehearsal on 256 one-core machines](256-nodes.md)
 - [A thousand one-core machines](1000-nodes.md)
 - [Eighteen nodes on six cores](starved-nodes.md)
