@@ -40,6 +40,15 @@ A row of `matrix` is two packed codes to read and two totals to add: about 2 ns.
 
 **A wrong guess.** I expected the grid to halve `trend` and `matrix`. Grouping was a fifth of them. The rest is the join index listing and reading rows, and for a range of `employees`, looking up each number.
 
+**A bug that our cases missed.** The start of a negative `smallint`'s stretch is no `smallint`, so its distinct count failed with 22003 where the column had NULLs. A comparison with 09c368c4 on extreme values found it. The value is now widened first.
+
+## Checks
+
+Five bugs were put in by hand, and a test failed for each: failing rows that are not subtracted, a bitmap that replaces another, no test for overflow, cells that outlive their axis's meaning, and a window that ignores the excepted keys.
+The wide mixes of `rides`, `bank` and `helpdesk`, at 0.3 of their size and beside writes, each gave 100 answers that DuckDB confirmed. They were not timed.
+
+On TPC-H at scale 1, one node on three busy cores then took 0.89 of DuckDB's time by the geometric mean, in one run. The build before was not run beside it, so that is no gain of these changes. q1, q10, q13, q18 and q21 still take 2.5 to 3.7 times as long.
+
 ## What is left
 
 - A median still sends every value to the coordinator, as arrays. At the real size that is 30 million values for a country. Two rounds, of which the first finds bounds, would mend it.

@@ -1,7 +1,20 @@
 # The wide mix
 
 The engine was tuned on Harborline's few queries, and BI tools send many other shapes. [The wide mix](../docs/internals/benchmark.md#the-wide-mix) is there so that speed work can be measured against those too.
-**It has no figures yet.**
+
+## Beside DuckDB
+
+On `slice`, beside the writes, the mix took **92 and 94 CPU-ms a query, and tuned DuckDB 257 to 320** while it kept up with half of the writes or less. [The results](../results/wide-mix-beside-peers.txt) have each shape and run, and [the script's page](../harness/scripts/peers/README.md) the method.
+A third run of Cutline ended on a failed bulk, whose reason the harness did not print. It may have been a refusal on full cores.
+
+| against DuckDB | shapes |
+| --- | --- |
+| four times as cheap, or more | `trend`, `matrix`, `leaders`, `pivot`, `largest`, `strays`, `words` |
+| about twice | `reach`, `spread` |
+| about level | `overview` |
+| **eight times as dear** | `month_end`, which DuckDB reads from a frozen copy. [It has no join index](named-cuts.md#a-join-key-does-not-fit) |
+
+[Few groups](few-groups.md) and [narrow windows](narrow-windows.md) say what was changed for them. DuckDB has no index of words, which flatters `words`.
 
 ## One class for every schema
 
@@ -19,5 +32,3 @@ Only DuckDB checks their answers, so they cannot yet be checked on `full`.
 We tried 79faffc7 on `standard`, at 10 joins a second beside 20,000 writes, and then each shape alone ([the commands](../results/wide-mix.txt)). We expected 125 s a run, and both runs were stopped at a limit of 170 s.
 The host withheld 2,499 and 2,057 CPU-seconds from them, more than it gave, so their timings would have been of no use. That is probably why they were late, but a slow shape or a slow check is not ruled out.
 The script printed only at its end, so we have no verdict on their answers either. Next time, print each step's lines as it ends.
-
-Still to be measured: the mix on `slice` beside the writes, from about 2 joins a second and with checked answers, and each shape's CPU time alone.
