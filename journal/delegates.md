@@ -83,4 +83,5 @@ With that mended, the same run kept promises 1, 2, 3, 5 and 6. It still said `BU
 - The simulated leader has no idle time while they join, and is 60 to 95% busy while the groups open. Killed just after that, with every node cold, it left cuts 5.8 s old.
 - The simulated seeds have founded the cluster before the others start. Only the rehearsal began before that.
 - `SmallNodesTest` with `-Dcutline.crowd=true` wants 800 nodes joined in 15 s. It fails with 21 s, and failed with 19.8 before this work. Its nodes skip discovery, and so have no guides.
+- `promise_check.py` on eight nodes with delegates (seed 7302) found no wrong answer or loss, but once broke promise 6. Cutting off the leader aged cuts to 8.0 s on a saturated machine. On a quieter one that was 4.5 s, and 3.3 without delegates. Each is one run, so delegates are not ruled out.
 - The assembler is still on the leader, and is about a quarter of its calls.
