@@ -110,6 +110,8 @@ Every entry is listed below by subject, with the earlier or more basic ones firs
 - [When to checkpoint](checkpoints.md)
 - [Cheaper writes](cheaper-writes.md)
 - [Quicker loading](quicker-loading.md)
+- [Write amplification](write-amplification.md)
+- [Opening early](opening-early.md)
 - [One gate for writes](write-gate.md)
 
 ## Documents and their storage

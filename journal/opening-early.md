@@ -15,3 +15,5 @@ After a restart of all nodes the ports opened after 17 to 19 s, against an aim o
 
 The ports open at the replay's first answer after the node's replicas are open and their saved join indices are back. So there is a cut by then. The replay goes on behind the ports, and the file that guards against a fatal query stays until it ends.
 A quiet cluster's replay is over in 3 s, and is still waited for. Nothing changed in when a restarted replica is trusted.
+
+**It has not been timed.**

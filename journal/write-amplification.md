@@ -39,6 +39,24 @@ The largest sample was that of the shapes: 180 kB of copies of one. Equal neighb
 
 That stands in for using a column's vocabulary again, which would have needed a cache of them with its own memory, and a rule for when one has gone stale. Neither change was timed by itself.
 
+## Measured
+
+Eight minutes of 20,000 writes and 10 joins a second, on three nodes and eight cores. Two clusters of each build ran side by side, since a cycle of rewrites is too long for six runs in turn. [The raw lines](../results/write-amplification.txt) have the commands.
+The second build also has [the cheaper bulks](quicker-loading.md#one-large-node). No request failed, and no checked answer was wrong.
+
+| | e7b9e7d3 | fea84a9d |
+| --- | --- | --- |
+| the nodes' cores, of which the joins take about 0.3 | 4.19, 4.36 | 3.82, 3.79 |
+| merging threads, CPU-s of the whole run | 327, 336 | 232, 229 |
+| flushing threads, which also follow for join indices | 296, 311 | 260, 259 |
+| garbage for each write, kB | 40, 41 | 34, 35 |
+| p99 of joins, ms | 181, 202 | 128, 134 |
+| p99 of bulks, ms | 124, 166 | 89, 89 |
+
+**That is 11% less, and the aim of 2.6 cores is missed.** Merges fell by 30%, where the ratio above had promised more. We suppose that the rest are merges of young segments, which carry every tombstone for eleven minutes, but did not count them.
+What is left, by threads: applying with Ratis's own 500 CPU-s, the join indices' upkeep 330, flushes 260, merges 230, the compiler 190 and the network 150.
+Each of the first four pays for 480 tiny shards: an entry brings a shard one write, and a flush 1,200. One memtable and one segment for a group is the change that would reach all four.
+
 ## Idling, and term checks: not gained
 
 Three idle nodes with join indices took about 0.3 cores, of which no part was over a seventh: control messages, cuts, each replica's upkeep, heartbeats, the walk over the disk, and the shards' tick.
