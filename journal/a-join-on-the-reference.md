@@ -14,7 +14,7 @@ The *pair* is two nodes on five cores of a machine at a load of 100 to 200, besi
 | A scan with a Bloom filter had eight slices for each core. Each tried the filter on all the projection's keys, and dropped the other slices' rows | Over half of `buyer`'s CPU on the pair. A guest has all 64 shards, so it made 64 passes | A slice of a projection takes as many shards as a page could hold. A `buyer` of 15,000 rows went from 63 ms to 28 |
 | The check for doubtful dates asked every shard in every query, through a stream | 2 to 3% of all CPU on the reference | Once for a cut and a field: 0.4% |
 | A node counted each of its open requests against itself, but could not see those that its twins had with themselves | 1.6 to 1.8 calls a join at saturation, where 1.15 are made at 300 a second | It goes by its own queue: 1.35 calls, of which 0.11 are hedges |
-| A slab is sorted again once one slot in 128 is out of order. A sixtieth of `standard`'s suppliers change each second, so that is always | Building took 10% of all CPU at 300 joins a second | See [the layout](layout-by-classes.md) |
+| A slab is sorted again once one slot in 128 is out of order. A sixtieth of `standard`'s suppliers change each second, so that is always | Building took 10% of all CPU at 300 joins a second | **Still so.** Each node rewrites all its rows about every 8 s. By arithmetic the pointers that this removes cost scans a fiftieth as much, so wear alone should make a slab due only once it has cost them a rewrite |
 | 60,000 keys have about as many classes, whose ids were in order of arrival | 7% of a join on the pair, in cache misses for each class | Ids are sorted at the load, and dense combinations get theirs at once |
 | A brief statement starts over if its rows outgrow 4 MB, and short text counted as strings | By reading: at 25,000 rows of `buyer` | Rows count as they are held |
 
