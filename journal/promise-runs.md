@@ -3,6 +3,44 @@
 The ids are those of [the list](../repro/promises.md). It had 69 promises at f5f98ea, and a second reading of the same documents added Q14 to Q16, M6, O19 to O21 and S8.
 The known issues that are named here are those of ba9da66c. The scripts are in `repro/`.
 
+## The checks after e3577a30
+
+A model that had written none of the new mechanisms read each, and staged its guesses. It wrote the fixes of 520 to 523 itself, and nobody has checked those. Nodes and clients had about four cores of a crowded machine, and no trained cache.
+**No record showed a lost write, a wrong row or a torn cut. Promises 4 and 6 broke on cold nodes, in the last run too.**
+
+| find | how | state |
+| --- | --- | --- |
+| [520](bugs/520-one-key-two-cuts.md): a cut key read two cuts, or an old one | four guesses, and all showed | fixed |
+| [521](bugs/521-vectors-count-from-one.md): `indkey` counted from 1 | known | fixed but for one form |
+| [522](bugs/522-reproductions-that-could-not-start.md): seven reproductions could not start | running them | fixed |
+| [523](bugs/523-the-check-of-snapshots-was-stuck.md): the check's client for snapshots was stuck | seed 7201 | fixed |
+| 524: `count(DISTINCT)` of a `smallint` with NULLs and negatives raised 22003 | `same_as_released.py groups` | fixed in 81b6cd29, before any release |
+| 525: in a transaction, the alias of a reshaped index gave 42P01 and not 40001 | `reshape_check.py`, 4 times in 1,200 reads | open, and not traced |
+
+### The records
+
+| run | commit | faults | writes; answers | result |
+| --- | --- | --- | --- | --- |
+| `bin/cutline check`, seed 7201, eight kinds of client | a279020b | 8 | 467,589; 12,258 | 1 to 6 held. It said `BROKEN` for 523 |
+| the same, seed 7202, and `reshapes` | 3aff8629 | 9, of them 7 at a seal | 843,243; 20,869 | 1 to 3, 5, 7 and 8 held, through 70 switches and 20 snapshots. **4 broke, and 6 did 34 times** |
+| `promise_check.py`, seed 7302, 8 nodes, delegates forced | 8ad89dad | 4 | 28,988; 3,838 | **P6 broke:** cuts of 8.0 s as the assembler was cut off |
+| `join_check.py`, seed 7101, knobs turned | the layout before 59cf8734 | 3 | 72,968; 309 | right. **One query timed out** on a sound node, among nine JVMs on four cores |
+| the same, 7102 and 7103 | 59cf8734, ba118464 | 5 | 368,762; 4,474 | right |
+| the same, 7104, from 09c368c4 | ba118464 | an upgrade node by node, not finished, and a kill | 73,226; 2,000 judged | right |
+| `reshape_check.py`, seeds 1 and 2 | two builds before 89838543 | delays, pauses, partitions and kills, over 46 switches | 64,129; about 6,700 | right, but for 525 |
+| `same_as_released.py groups`, knobs turned | ba118464 | none | 1,267 answers | one differed, in the sign of a zero `max`, which either build may give. The script now drops that sign, and was not run again |
+
+**Seed 7202.** The six refusals that its report lists came 16 to 29 s into the load, before any fault. Healthy, cuts had a median age of 1.3 s and a p99 of 6.1, where seed 7201 had 0.4 and 1.3. The first fault then aged one to 7.6 s, and no later one beyond 4.5.
+That run had one more client, and CI on every other core. **A slower cold start of the newer code is not ruled out.** Both commits should be run with the same clients on quiet cores.
+
+**Seed 7302.** The machine's load was about 200. At about 50, the same first partition aged cuts to 4.5 s with delegates and to 3.3 s without, in one run each.
+
+**Reproductions.** Of the 68 fixed cases in tenths 9 and 0, 64 said `ok`. `mixed_bulks_collapse_writes.py` served 68% of capacity, and `flood_stalls_on_flushes.py` nothing, both on two cores that had other work. Neither was traced or run again.
+`slow_relay_is_never_avoided_by_writes.py` and `dead_relay_in_far_zone_is_never_replaced.py` could not be staged there. Of 75 cases that a search for only replicas and kills turned up, 28 were run, and all said `ok`.
+
+Read, with no find: the changes to bulks, merges, the layout, the census, few groups and bundles.
+Not tried: guests, zones and regrouping, shares, floods, case by Unicode, 271 and 412, and a real loss of power or an override during a reshape.
+
 ## The checks after 5e5e9305
 
 A model that had written none of the product read the fixes that nobody had tried, and then each new mechanism as it landed. All ran on four cores, often beside a build or another run.
