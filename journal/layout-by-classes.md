@@ -96,6 +96,8 @@ It fails 15 of 16 seeds if an ended row leaves its key's lower bound standing. `
 
 ## What is left
 
+[cheaper-scans](cheaper-scans.md) has since dealt with the last of these, and in part with the second and the fifth.
+
 - A set of numbers costs more than it did where rows lie by class, since each number must be looked up. That is exports, and filters on a column outside the classes.
 - `threeway` reads a stored home for each row of the range. A code of the buyer's class in bit planes would spare two thirds of that.
 - A layout whose classes are scattered is built afresh only if there is room for two. Otherwise joins go on by numbers. Moving its keys a slab at a time would need no such room.
