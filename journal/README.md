@@ -66,6 +66,7 @@ Every entry is listed below by subject, with the earlier or more basic ones firs
 - [Numbers for keys, on which replicas agree](join-index-numbers.md)
 - [The join index on a worker: slabs](join-index-layout.md). *Partly reversed: slabs are no longer by origin shard.*
 - [One layout for all of an origin's shards, by classes of keys](layout-by-classes.md)
+- [Cheaper scans of a join index](cheaper-scans.md)
 - [Joins by numbers, in the engine](join-index-engine.md)
 - [A set of keys as classes](class-sets.md)
 - [Ten times the keys](ten-times-the-keys.md)
