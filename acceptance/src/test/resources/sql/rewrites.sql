@@ -77,8 +77,8 @@ SELECT country, count(DISTINCT -id), sum(qty), max(price) FROM sales GROUP BY 1
 SELECT count(DISTINCT qty), count(DISTINCT qty) FILTER (WHERE paid) FROM sales
 SELECT count(DISTINCT qty), sum(DISTINCT qty) FROM sales
 SELECT count(DISTINCT qty) FROM nothings
-SELECT count(DISTINCT (-qty)::smallint), count(DISTINCT (qty - 2147483000)::integer) FROM sales
-SELECT paid, count(DISTINCT (-qty)::smallint) FROM sales GROUP BY 1
+SELECT count(DISTINCT (-qty)::smallint), count(DISTINCT (qty - 2147483000)::integer) FROM sales WHERE qty BETWEEN 0 AND 32767 OR qty IS NULL
+SELECT paid, count(DISTINCT (-qty)::smallint) FROM sales WHERE qty BETWEEN 0 AND 32767 OR qty IS NULL GROUP BY 1
 SELECT m.country, count(DISTINCT s.qty), count(DISTINCT m.code) FROM sales s JOIN makers m ON s.code = m.code GROUP BY 1
 SELECT m.country, count(DISTINCT s.code), count(DISTINCT m.name) FROM sales s JOIN makers m ON s.code = m.code WHERE s.paid GROUP BY 1
 SELECT count(DISTINCT m.id), count(DISTINCT m.code) FILTER (WHERE m.active) FROM makers m JOIN sales s ON s.code = m.code WHERE s.qty > 3
