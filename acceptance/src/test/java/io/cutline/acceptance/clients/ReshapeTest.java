@@ -133,6 +133,7 @@ class ReshapeTest {
     void aMisfitIsNamedAndBlocksTheSwitchAndTheCopyIsHidden() {
         create("codes", "keyword");
         rest.put("/codes/_doc/odd", "{\"n\": \"none\"}").require();
+        assertThat(latest("SELECT count(*) FROM codes").at("/rows/0/0").asInt()).isEqualTo(51);
 
         RestClient.Response refusal =
                 reshape("codes", "?wait_for_completion", retype("long") + ", \"keep_old\": \"0s\"");

@@ -53,7 +53,7 @@ class DelegatesSimulationTest {
 
     @Test
     void noLeaseOutlastsItsStateWhateverFails() {
-        Seeds.run(10, 20, seed -> suffer(few(seed, Bug.NONE)));
+        Seeds.run(10, 40, seed -> suffer(few(seed, Bug.NONE)));
     }
 
     @ParameterizedTest
@@ -64,7 +64,7 @@ class DelegatesSimulationTest {
     }
 
     private static void suffer(DelegatesWorld world) {
-        for (int step = 0; step < 15; step++) {
+        for (int step = 0; step < 20; step++) {
             fault(world);
             world.sim.run(Duration.ofMillis(world.sim.random().nextInt(1000)));
             for (int change = 0; change < 5; change++) {
@@ -131,7 +131,7 @@ class DelegatesSimulationTest {
                 (world, node) -> world.sim
                         .network()
                         .slowDown(node, Duration.ofMillis(world.sim.random().nextInt(3000))));
-        Seeds.run(5, 10, seed -> {
+        Seeds.run(10, 30, seed -> {
             DelegatesWorld world = few(seed, Bug.NONE);
             String delegate = world.delegatesOf("n5").stream()
                     .filter(node -> !node.equals("n5"))
@@ -143,14 +143,14 @@ class DelegatesSimulationTest {
                                     .filter(node -> !node.equals(delegate))
                                     .anyMatch(node -> !world.client(node).holdsLease()
                                             || !world.agreed().isUp(node)),
-                            Duration.ofSeconds(45)))
+                            Duration.ofSeconds(70)))
                     .isFalse();
         });
     }
 
     @Test
     void aLeaderThatIsCutOffFromMostDelegatesCostsNoNodeItsLease() {
-        Seeds.run(5, 10, seed -> {
+        Seeds.run(10, 30, seed -> {
             DelegatesWorld world = few(seed, Bug.NONE);
             world.sim.run(Duration.ofMillis(world.sim.random().nextInt(1000)));
             world.sim.network().isolate("n0", world.nodes.subList(3, NODES - 1));
@@ -160,7 +160,7 @@ class DelegatesSimulationTest {
 
     @Test
     void norDoesAFailover() {
-        Seeds.run(5, 10, seed -> {
+        Seeds.run(10, 30, seed -> {
             DelegatesWorld world = few(seed, Bug.NONE);
             world.sim.run(Duration.ofMillis(world.sim.random().nextInt(1000)));
             world.sim.network().isolate("n0", world.nodes);
@@ -171,7 +171,7 @@ class DelegatesSimulationTest {
 
     private static boolean anyLosesItsLease(DelegatesWorld world, List<String> nodes) {
         return world.sim.runUntil(
-                () -> !nodes.stream().allMatch(node -> world.client(node).holdsLease()), Duration.ofSeconds(45));
+                () -> !nodes.stream().allMatch(node -> world.client(node).holdsLease()), Duration.ofSeconds(70));
     }
 
     /** A bundle is answered whole. In the leader's queue for answers, each would wait for all, be sent again, and lengthen it. */

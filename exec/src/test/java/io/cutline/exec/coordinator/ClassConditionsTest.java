@@ -257,8 +257,9 @@ class ClassConditionsTest {
         return RandomPlansTest.comparable(new Reference(state.rows()).run(plan), plan);
     }
 
-    /** It first forgets what earlier queries were seen to do. The last node holds no shard. */
+    /** It first forgets what earlier queries, and their hedges, were seen to do. The last node holds no shard. */
     private void check(Plan plan, State state) {
+        cluster.awaitIdle();
         told.clear();
         evaluated.clear();
         try (Execution execution =

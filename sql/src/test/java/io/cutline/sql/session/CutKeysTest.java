@@ -81,7 +81,7 @@ class CutKeysTest {
     @Test
     void noNumberOfFaultsGivesAKeyTwoCutsInItsWindow() {
         List<Long> answered = new ArrayList<>();
-        Seeds.run(2000, 400, seed -> {
+        Seeds.run(2000, 2000, seed -> {
             World world = new World(seed);
             world.simulation.network().delayMessages(0.1, Duration.ofMillis(300));
             long endNanos = world.simulation.nowNanos() + WINDOW.toNanos() * 99 / 100;
