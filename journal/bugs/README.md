@@ -325,6 +325,7 @@ No statement, flood or cold node may cost other clients their answers.
 - [K55: a restarted node kept its ports shut for up to 140 s](k55-ports-shut-for-140-s.md)
 - 501: [The fault check with turned knobs broke promise 6 again](501-forced-build-stops-a-node.md)
 - 510: [A sort ran twice, and its client gave up](510-a-sort-ran-twice.md)
+- 511: [`min` and `max` of doubles failed in windows](511-a-longer-array-of-groups.md)
 
 ## A client costs little, and learns nothing, beyond its rights
 

@@ -50,7 +50,7 @@ public interface Accumulator {
         return call.merges() ? new Merging(plain, call.args()) : plain;
     }
 
-    /** Adds each row that the call's filter admits to the group {@code groups[row]}. A group of -1 skips its row. */
+    /** Adds each row that the call's filter admits to the group {@code groups[row]}. A group of -1 skips its row. The array may be longer. */
     void add(Batch input, int[] groups, int groupCount);
 
     /** As {@link #add}, for rows whose groups come in long runs. */

@@ -18,8 +18,9 @@ final class BoxedExtreme extends BoxedAccumulator {
     /** Of doubles and decimals, only the rows that are the best of their group in this batch are boxed. */
     @Override
     void addValues(Vector values, int[] groups) {
+        int rows = values.size();
         Decimals decimals = ObjectVector.decimalsOf(values);
-        if (counts.length > groups.length || (decimals == null && !(values instanceof DoubleVector))) {
+        if (counts.length > rows || (decimals == null && !(values instanceof DoubleVector))) {
             super.addValues(values, groups);
             return;
         }
@@ -27,14 +28,14 @@ final class BoxedExtreme extends BoxedAccumulator {
         long flip = call.kind() == AggregateCall.Kind.MIN ? 0 : -1;
         long[] least = new long[counts.length];
         Arrays.fill(least, Long.MAX_VALUE);
-        for (int row = 0; row < groups.length; row++) {
+        for (int row = 0; row < rows; row++) {
             if (groups[row] >= 0 && (keys[row] ^ flip) < least[groups[row]]) {
                 least[groups[row]] = keys[row] ^ flip;
             }
         }
-        int[] best = new int[groups.length];
+        int[] best = new int[rows];
         int count = 0;
-        for (int row = 0; row < groups.length; row++) {
+        for (int row = 0; row < rows; row++) {
             if (groups[row] >= 0 && (keys[row] ^ flip) == least[groups[row]]) {
                 best[count++] = row;
             }

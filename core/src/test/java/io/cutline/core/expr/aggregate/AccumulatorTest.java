@@ -156,7 +156,8 @@ class AccumulatorTest {
                 together.add(new Batch(groups.length, List.of(values)), FewGroups.of(groups, GROUPS));
                 for (int row = 0; row < groups.length; row++) {
                     Vector one = Vector.of(values.type(), List.of(values.get(row)));
-                    byRows.add(new Batch(1, List.of(one)), new int[] {groups[row]}, GROUPS);
+                    // Windows hand over one array for all their batches.
+                    byRows.add(new Batch(1, List.of(one)), Arrays.copyOfRange(groups, row, row + 100), GROUPS);
                 }
                 for (int group = 0; group < GROUPS; group++) {
                     assertThat(String.valueOf(together.result(GROUPS).get(group)))
