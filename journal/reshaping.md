@@ -53,6 +53,7 @@ Its client for snapshots had a bug of its own, and gave up, so snapshots beside 
 
 ## What is left
 
+- **Nothing has been timed,** and no index of more than about a hundred documents has been reshaped by these checks. `repro/checks/time_reshape.py` is meant to time `standard` beside its load, but has never run. So the warming of a large join index is untried too.
 - One node copies. It should be one for each source group, before an index of billions is reshaped.
 - Nothing checks beforehand that the disks have room, or the nodes for a second join index. Copies stop before clients' writes do.
 - A cut key from before the switch fails for the rest of its window, as it does when an alias moves.
