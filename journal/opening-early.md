@@ -16,4 +16,7 @@ After a restart of all nodes the ports opened after 17 to 19 s, against an aim o
 The ports open at the replay's first answer after the node's replicas are open and their saved join indices are back. So there is a cut by then. The replay goes on behind the ports, and the file that guards against a fatal query stays until it ends.
 A quiet cluster's replay is over in 3 s, and is still waited for. Nothing changed in when a restarted replica is trusted.
 
+A node that has not joined hands its queries to nobody. An empty node beside it used to take it for one that serves, and kept its own ports shut for 20 s while the cluster had no leader.
+The fault check's `stale-wiped-down` pays such a wait twice over, and that run had come to 522 s of the 600 that it may take.
+
 **It has not been timed.**

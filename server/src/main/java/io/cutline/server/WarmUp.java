@@ -64,7 +64,8 @@ final class WarmUp implements AutoCloseable {
         cluster.transport()
                 .serve(
                         QueryReplay.RECENT,
-                        (_, _) -> takesClients && !defersToOthers()
+                        // One that has not joined has open ports, but serves nobody.
+                        (_, _) -> takesClients && cluster.joined().isDone() && !defersToOthers()
                                 ? CompletableFuture.completedFuture(recent.samples())
                                 : CompletableFuture.failedFuture(
                                         ErrorCode.UNAVAILABLE.error("this node is warming up too")));
