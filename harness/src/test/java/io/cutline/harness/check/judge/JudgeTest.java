@@ -85,6 +85,7 @@ class JudgeTest {
             restored(450, cut(1, 0), A2, B1),
             new Event.Trial(Promise.SCHEMA, "new indices", 1, List.of()),
             new Event.Trial(Promise.TOOLS, "loads", 1, List.of()),
+            new Event.Trial(Promise.RESHAPES, "switches", 1, List.of()),
             new Event.Trial(Promise.RECOVERS, "faults", 1, List.of()));
 
     @Test
