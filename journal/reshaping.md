@@ -23,7 +23,7 @@ All of these were weighed by argument, so they have no numbers.
 
 **After a loss of metadata** it may have forgotten a switch. Each seal remembers when it was last opened, and an index is opened only once it has every write. So both are closed, and the one that was opened last gets the name.
 
-**No epoch is used twice** among the indices of one name, so their terms differ and an old `if_seq_no` never matches by chance. One more than the source's was not enough: a revert and a second reshape would repeat it.
+**No epoch is used twice** among the indices of one name, so their terms differ and an old `if_seq_no` never matches by chance. One more than the source's was not enough: a revert and a second reshape would repeat it. A restored index needs [the clock too](bugs/621-a-reshape-used-a-term-again.md).
 
 **What is deleted.** Only the hidden index, by an ordinary deletion into `deleted/`, and only just after each group of the other has answered. A reshape that has stopped deletes nothing by itself.
 

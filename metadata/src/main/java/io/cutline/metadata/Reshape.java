@@ -78,6 +78,11 @@ public record Reshape(Terms terms, long turn, long history, UUID wanted, Stage s
         return stage == Stage.RECOVERING || history != state.history().id();
     }
 
+    /** Whether the follower may have writes that the holder has given up. */
+    boolean hasAcceptedLoss() {
+        return progress.problem().equals(ReshapeChange.LOSS_ACCEPTED);
+    }
+
     Reshape at(Stage next, Progress reached) {
         return new Reshape(terms, turn, history, wanted, next, reached);
     }

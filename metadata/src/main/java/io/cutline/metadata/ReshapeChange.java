@@ -22,7 +22,7 @@ public sealed interface ReshapeChange {
     /**
      * Lists an empty follower.
      *
-     * @param follower under the holder's name. It is given its own, and its epoch
+     * @param follower under the holder's name. It is given its own, and a later epoch if its line has had that one
      */
     @Since(9)
     @Tag(0)
@@ -44,7 +44,7 @@ public sealed interface ReshapeChange {
             }
             requireReplaceable(holder, follower, state);
             Tenure tenure = holder.tenureSoFar();
-            int epoch = tenure.lastEpoch() + 1;
+            int epoch = Math.max(tenure.lastEpoch() + 1, follower.epoch());
             Reshape begun = new Reshape(
                     terms,
                     nextTurn(state),
@@ -81,7 +81,10 @@ public sealed interface ReshapeChange {
         }
     }
 
-    /** Records progress, and gives the follower the holder's new fields. To go on to SEALING begins a turn. */
+    /**
+     * Records progress, and gives the follower the holder's new fields. To go on to SEALING begins a turn. A reshape that has stopped keeps
+     * its reason, by which {@link Discard} goes.
+     */
     @Since(9)
     @Tag(2)
     record Advance(String index, long turn, Stage from, Stage to, Progress progress) implements ReshapeChange {
@@ -89,6 +92,7 @@ public sealed interface ReshapeChange {
         public ClusterState applyTo(ClusterState state) {
             IndexInfo holder = state.requireIndex(index);
             Reshape old = atStage(state, holder, turn, from);
+            require(from != Stage.STOPPED, holder);
             require(from != Stage.SEALING && (to != Stage.SEALING || from == Stage.READY), holder);
             return with(state, holder, old.at(to, progress).inTurn(to == Stage.SEALING ? nextTurn(state) : turn))
                     .withIndex(followerOf(holder, state));
@@ -126,7 +130,7 @@ public sealed interface ReshapeChange {
                     old.stage() == Stage.RECOVERING
                             && old.history() == state.history().id(),
                     holder);
-            Reshape stopped = old.stopped("the metadata was lost");
+            Reshape stopped = old.stopped(old.hasAcceptedLoss() ? LOSS_ACCEPTED : "the metadata was lost");
             return followerWasOpenLast
                     ? switched(state, holder, stopped)
                     : with(state, reopened(holder, nextTurn(state)), stopped.inTurn(nextTurn(state)));
@@ -171,9 +175,7 @@ public sealed interface ReshapeChange {
             keptIn.ifPresent(turn -> atStage(state, kept, turn, Stage.KEEPING));
             if (!forced) {
                 Reshape old = kept.reshape().orElseThrow(() -> none(index));
-                if (old.isInDoubt(state)
-                        || kept.lostWrites()
-                        || old.progress().problem().equals(LOSS_ACCEPTED)) {
+                if (old.isInDoubt(state) || kept.lostWrites() || old.hasAcceptedLoss()) {
                     throw ErrorCode.VERSION_CONFLICT.error(
                             "the hidden copy of index [",
                             index,

@@ -164,6 +164,23 @@ class ReshapeTest {
     }
 
     @Test
+    void textThatIsAnAmbiguousDateIsAMisfit() {
+        rest.put("/times", "{\"mappings\": {\"properties\": {\"n\": {\"type\": \"keyword\"}}}}")
+                .require();
+        rest.put("/times/_doc/sure", "{\"n\": \"2024-01-06 10:00 UTC\"}").require();
+        rest.put("/times/_doc/vague", "{\"n\": \"2024-01-06 10:00 IST\"}").require();
+
+        RestClient.Response refusal = reshape("times", "?wait_for_completion", """
+                "mappings": {"properties": {"n": {"type": "date", "format": "yyyy-MM-dd HH:mm z"}}}""");
+
+        assertThat(refusal.body()).contains("1 documents that do not fit", "[vague]");
+        rest.put("/times/_doc/vague", "{\"n\": \"2024-01-06 04:30 UTC\"}").require();
+        awaitStatus("times", now -> now.path("serving").asText().equals("new"));
+        assertThat(latest("SELECT min(n) FROM times").at("/rows/0/0").asText()).startsWith("2024-01-06T04:30");
+        rest.delete("/times").require();
+    }
+
+    @Test
     void aTransactionAndANamedCutGoOnReadingTheOldIndex() throws SQLException {
         create("held", "long");
         rest.put("/_cuts/before", "{\"indices\": [\"held\"]}").require();
@@ -227,6 +244,38 @@ class ReshapeTest {
         assertThat(rest.get("/former/_count").require().get("count").asInt()).isEqualTo(50);
     }
 
+    @Test
+    void aReshapeUsesNoTermThatAnAdoptedIndexHasBroughtAlong() {
+        rest.put("/first", "{}").require();
+        rest.put("/first/_doc/1", "{}").require();
+        String same = "\"settings\": {\"number_of_shards\": 1}";
+        String uuid = reshape("first", "?wait_for_completion", same)
+                .require()
+                .get("uuid")
+                .asText();
+        cluster.awaitGreen();
+        rest.delete("/first").require();
+        await().atMost(PATIENCE)
+                .until(() -> rest.get("/_adopt")
+                        .require()
+                        .get("indices")
+                        .valueStream()
+                        .anyMatch(index -> index.get("uuid").asText().equals(uuid)
+                                && index.get("replicas").size() == 3));
+        rest.post("/_adopt/first-" + uuid + "?as=second&wait_for_completion", "")
+                .require();
+        JsonNode stale = rest.get("/second/_doc/1").require();
+        rest.put("/second/_doc/1", "{\"n\": 2}").require();
+
+        reshape("second", "?wait_for_completion", same).require();
+
+        String conditional = "/second/_doc/1?if_seq_no=%s&if_primary_term=%s";
+        assertThat(rest.put(conditional.formatted(stale.get("_seq_no"), stale.get("_primary_term")), "{}")
+                        .status())
+                .isEqualTo(409);
+        rest.delete("/second").require();
+    }
+
     private static String one(Statement statement, String query) throws SQLException {
         try (ResultSet rows = statement.executeQuery(query)) {
             assertThat(rows.next()).isTrue();
@@ -253,6 +302,9 @@ class ReshapeTest {
                 "needs [settings]");
         refusals.forEach((changes, reason) ->
                 assertThat(reshape("gone", "", changes).body()).contains(reason));
+        rest.put("/gone/_mapping", "{\"properties\": {\"n\": {\"type\": \"long\", \"ignore_malformed\": true}}}")
+                .require();
+        assertThat(reshape("gone", "?dry_run", retype("long")).body()).contains("cannot lose only that");
         String more = "\"settings\": {\"number_of_shards\": 3}, \"switch\": \"manual\"";
         assertThat(reshape("gone_alias", "", more).body()).contains("is an alias");
         assertThat(reshape("gone", "?dry_run", more)

@@ -6,6 +6,7 @@ import io.cutline.metadata.Reshape;
 import io.cutline.server.feed.FeedCursor;
 import io.cutline.shard.Write;
 import io.cutline.shard.WriteResult;
+import io.cutline.shard.document.NewDates;
 import io.cutline.shard.feed.Change;
 import io.cutline.shard.feed.ChangePage;
 import io.cutline.shard.feed.FeedPosition;
@@ -70,11 +71,14 @@ final class Copier {
         List<ChangePage.Read> read = host.read(holder, cursor.shards(), seqNos, saved.equals(position()));
         List<Write> copies = new ArrayList<>();
         Map<String, String> drifting = new HashMap<>();
+        NewDates newDates = new NewDates(holder.mapping(), follower.mapping());
         for (int shard = 0; shard < read.size(); shard++) {
             for (Change change : read.get(shard).changes()) {
                 copies.add(new Write.Copy(change.id(), change.source(), change.version(), turn, page));
                 drifting.remove(change.id());
-                host.describeDrift(holder, shard, change).ifPresent(why -> drifting.put(change.id(), why));
+                host.describeDrift(holder, shard, change)
+                        .or(() -> change.source().flatMap(newDates::refusalOf).map(Copier::shortened))
+                        .ifPresent(why -> drifting.put(change.id(), why));
             }
         }
         List<WriteResult> results = copies.isEmpty() ? List.of() : host.write(follower, copies);

@@ -366,6 +366,7 @@ final class ReshapeDriver {
     private void report(String problem, boolean stops) {
         try {
             look().filter(now -> now.reshape().turn() == turn && !now.reshape().isInDoubt(now.state()))
+                    .filter(now -> now.reshape().stage() != Stage.STOPPED)
                     .filter(now -> stops || host.nanoTime() - saveDueNanos >= 0)
                     .ifPresent(now -> {
                         Progress reached = progress(now, Copier.shortened(problem));

@@ -3,6 +3,7 @@ package io.cutline.server.reshape;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.cutline.cluster.ClusterNode;
 import io.cutline.cluster.meta.Command;
+import io.cutline.cluster.meta.Era;
 import io.cutline.cluster.meta.IndexRules;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
@@ -16,7 +17,9 @@ import io.cutline.metadata.IndexSettings;
 import io.cutline.metadata.Reshape;
 import io.cutline.metadata.ReshapeChange;
 import io.cutline.sql.session.SqlService;
+import java.security.SecureRandom;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -96,7 +99,7 @@ public final class Reshapes implements AutoCloseable {
         IndexInfo follower = new IndexInfo(
                 holder.name(),
                 UUID.randomUUID(),
-                0,
+                unusedEpoch(state),
                 false,
                 settings,
                 mapping,
@@ -105,6 +108,17 @@ public final class Reshapes implements AutoCloseable {
         new Command.ChangeReshape(begin).applyTo(state);
         IndexRules.checkRoomForGroups(state, follower);
         return begin;
+    }
+
+    /**
+     * An index that was restored or adopted begins at epoch 0, but its rows keep the terms of their origin, which may be gone or in another
+     * cluster. Only the clock can get past those.
+     */
+    private static int unusedEpoch(ClusterState state) {
+        int byClock = new Era(0).next(Instant.now(), new SecureRandom()).number();
+        return state.indices().values().stream()
+                .mapToInt(index -> index.tenureSoFar().lastEpoch() + 1)
+                .reduce(byClock, Math::max);
     }
 
     /** Gives a state that shows it. */

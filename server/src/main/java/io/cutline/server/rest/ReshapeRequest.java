@@ -74,6 +74,12 @@ record ReshapeRequest(IndexSettings settings, Mapping mapping, Reshape.Terms ter
             } else if (known.filter(was -> (was.type() == FieldType.NESTED) != (field.type() == FieldType.NESTED))
                     .isPresent()) {
                 throw ErrorCode.UNSUPPORTED.error("field [", field.name(), "] cannot become nested, or cease to be");
+            } else if (known.filter(
+                            was -> !was.equals(field) && was.asFirstMapped().equals(field))
+                    .isPresent()) {
+                // The hidden index gains whatever its holder has gained.
+                throw ErrorCode.UNSUPPORTED.error(
+                        "field [", field.name(), "] was given ignore_malformed later, and cannot lose only that");
             }
         }
         List<Mapping.Field> fields =
