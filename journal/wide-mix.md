@@ -16,6 +16,9 @@ A third run of Cutline ended on a failed bulk, whose reason the harness did not 
 
 [Few groups](few-groups.md) and [narrow windows](narrow-windows.md) say what was changed for them. DuckDB has no index of words, which flatters `words`.
 
+**Not measured:** the mix against 09c368c4, ClickHouse on `slice`, and anything at the real size. ClickHouse did not finish its 2,200 queries beside the writes in the 100 s that it was given, so allow it several minutes.
+Load each build's data with that build: a folder of 09c368c4 has its dates read again after the upgrade, and again at each restart while that column counts as in use, which took a core for minutes.
+
 ## One class for every schema
 
 [`WideMix`](../harness/src/main/java/io/cutline/harness/workload/WideMix.java) spells ten shapes for any schema that joins facts to dimensions. So Harborline, `rides`, `helpdesk` and `bank` share them.
