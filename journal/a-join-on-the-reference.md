@@ -48,6 +48,32 @@ fea84a9d and 4c7ee49f ran side by side, each as a pair on the same five cores, a
 
 So `standard` gains a fifth, and **`helpdesk` nothing**. Its joins read few rows of few shards, so that kernels are only 15% of one, and calls and threads about 40%.
 
+## Against the release: spoiled
+
+09c368c4 and ce44e953 ran alternately on the reference, without a profiler, by [the same command as before](../results/standard-after-the-new-layout.txt). **The host withheld much of the CPU in five of the six runs,
+so they show neither a gain nor a loss.** Whether the regression is gone has yet to be measured so. No checked answer was wrong, of 137 to 533 in each step.
+
+| | 09c368c4 | ce44e953 |
+| --- | --- | --- |
+| CPU-seconds withheld, beside 2,200 to 3,000 used | 1,035, 965, 9 | 898, 1,007, 376 |
+| at 300 joins a second: p50, ms | 22.3, 13.8, 8.6 | 11.4, 11.7, 13.7 |
+| p99, ms | 140, 44, 24 | 62, 49, 77 |
+| `buyer`'s p99, ms | 140, 51, 40 | 75, 58, 85 |
+| busy cores | 12.2, 10.3, 7.2 | 11.0, 11.0, 10.8 |
+| offered 5,000 a second: answers a second | 416, 878, 2,142 | 618, 801, 1,271 |
+| the bulks' p99 then, ms | 1,204, 715, 192 | 1,129, 920, 786 |
+
+The profiled runs are the better evidence, though they did not alternate, had other steps, and the later ones had only this entry's changes. The first run after them had 8% withheld, and the second another young generation.
+
+| | before | after |
+| --- | --- | --- |
+| at 300 joins a second: p50, ms | 8.7, 7.8, 7.5 | 7.7, 6.6, 7.0 |
+| p99, ms | 29.9, 32.5, 27.1 | 27.5, 21.9, 25.4 |
+| busy cores | 9.6, 9.0, 8.5 | 8.6, 7.6, 8.1 |
+| answers a second over 200 connections, of 2,600 offered before and 4,000 after | 2,149, 2,634 | 2,106, 2,976, 2,848 |
+
+**The targets are missed,** by about half.
+
 ## Where the time goes now
 
 On the reference at 300 joins a second, from [the queries' timelines](../docs/operating/monitoring.md), in ms. Each scan counts by its slowest request. The host withheld 8% of the CPU in this run.
