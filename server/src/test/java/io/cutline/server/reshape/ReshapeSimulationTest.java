@@ -17,7 +17,7 @@ class ReshapeSimulationTest {
     void noWriteIsLostHoweverLateAnyOrderComes() {
         LongAdder runs = new LongAdder();
         LongAdder switches = new LongAdder();
-        Seeds.run(200, 600, seed -> {
+        Seeds.run(200, 1500, seed -> {
             switches.add(new ReshapeWorld(seed, Bug.NONE).run());
             runs.increment();
         });
