@@ -269,10 +269,9 @@ class ReshapeTest {
 
         reshape("second", "?wait_for_completion", same).require();
 
-        String conditional = "/second/_doc/1?if_seq_no=%s&if_primary_term=%s";
-        assertThat(rest.put(conditional.formatted(stale.get("_seq_no"), stale.get("_primary_term")), "{}")
-                        .status())
-                .isEqualTo(409);
+        String conditional = "/second/_doc/1?if_seq_no=%s&if_primary_term=%s"
+                .formatted(stale.get("_seq_no"), stale.get("_primary_term"));
+        assertThat(rest.put(conditional, "{}").status()).isEqualTo(409);
         rest.delete("/second").require();
     }
 
