@@ -31,7 +31,15 @@ A model that had written none of the new mechanisms read each, and staged its gu
 | `same_as_released.py groups`, knobs turned | ba118464 | none | 1,267 answers | one differed, in the sign of a zero `max`, which either build may give. The script now drops that sign, and was not run again |
 
 **Seed 7202.** The six refusals that its report lists came 16 to 29 s into the load, before any fault. Healthy, cuts had a median age of 1.3 s and a p99 of 6.1, where seed 7201 had 0.4 and 1.3. The first fault then aged one to 7.6 s, and no later one beyond 4.5.
-That run had one more client, and CI on every other core. **A slower cold start of the newer code is not ruled out.** Both commits should be run with the same clients on quiet cores.
+That run had one more client, and CI on every other core. So both commits were then run side by side, cold and untrained, on four cores each, with a pause and a kill and seeds 7202 and 7203. No run lost a write or gave a wrong row, and **all six broke promise 4.**
+
+| commit | clients | p99 of the joins' `age_ms` while healthy | violations of promise 6 |
+| --- | --- | --- | --- |
+| a279020b | seven | 2,309; 1,958 | 0; 1 |
+| aa946fe7 | seven | 1,193; 1,705 | 0; 0 |
+| aa946fe7 | those, `snapshots` and `reshapes` | 4,099; 4,208 | 9; 10 |
+
+The newer code starts no slower. Endless snapshots, restores and reshapes are more than three cold nodes on four cores can bear beside the queries, and they do not give way as they should. The two clients were not run apart.
 
 **Seed 7302.** The machine's load was about 200. At about 50, the same first partition aged cuts to 4.5 s with delegates and to 3.3 s without, in one run each.
 
