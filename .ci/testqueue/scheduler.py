@@ -16,7 +16,8 @@ BAY_CORES = 4
 # A job is charged its mean of busy cores times the first, and at least the second.
 UNIT_CHARGE, NODES_CHARGE = (1.0, 1.0), (1.2, 1.3)
 USABLE_MEMORY = 0.8
-FIRST_PORT, LAST_PORT, PORTS_A_JOB = int(os.environ.get("PORT", 10_000)), 19_999, 400
+# Between those that JUnit's clusters take for themselves: 12200 to 12999 in one JVM, and 20000 up as processes.
+FIRST_PORT, LAST_PORT, PORTS_A_JOB = int(os.environ.get("PORT", 13_000)), 19_999, 400
 LIMIT_SECONDS = 25 * 60
 
 

@@ -59,10 +59,8 @@ class LastCopyTest {
                 cluster.write("a", 1);
             }
             cluster.start(voters[1], voters[2]).awaitGreen();
-            for (int node : List.of(voters[1], voters[2])) {
-                assertThat(cluster.disk(node).resolve("forgotten"))
-                        .isDirectoryContaining("glob:**/" + group.id() + "-*");
-            }
+            cluster.assertIsKeptAsForgotten(voters[1], group);
+            cluster.assertIsKeptAsForgotten(voters[2], group);
         }
     }
 
