@@ -3,19 +3,27 @@
 
 Each part gets a fresh cluster. A line has the answers a second, their p50 and p99 in ms, the joins that failed or were refused, the
 nodes' cores, the writes a second, the bulks' p99, and how many answers were replayed. A wrong answer ends the part.
+The part `costs` also says what the nodes spent in each step: cores by the kind of thread, and the pauses of their collections.
 """
 
 import argparse
 import json
+import os
 import re
 import subprocess
 import sys
 import tempfile
 import time
+from concurrent.futures import ThreadPoolExecutor
+from datetime import UTC, datetime
 from pathlib import Path
+
+import node_costs
 
 CLIENT = Path(__file__).resolve().parents[2] / "bin/cutline"
 NO_RATE_PASSED = 3
+GENERATOR_START_SECONDS = 5
+KINDS = ("latest", "spend", "top", "buyer", "search", "threeway", "idle")
 
 
 def run(cores: str, program: Path, arguments: list[str]) -> str:
@@ -59,6 +67,26 @@ class Cluster:
             ),
         )
 
+    def watched_step(self, name: str, words: str, warmup: int, seconds: int, *kinds: str) -> None:
+        begin = time.time() + GENERATOR_START_SECONDS
+        instant = datetime.fromtimestamp(begin, UTC).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
+        with ThreadPoolExecutor() as pool:
+            costs = pool.submit(node_costs.watch, Path(self.folder), begin + warmup, begin + warmup + seconds)
+            self.step(name, f"--skip-load --start-at {instant} --warmup {warmup} --duration {seconds} {words}", *kinds)
+            print(costs.result())
+
+    def costs(self) -> None:
+        self.step("after a load", "--warmup 0 --duration 10 --check-seconds 1")
+        self.watched_step("warm", "--check-seconds 2", 20, 20, *KINDS)
+        self.watched_step("flood", "--join-rate 5000 --connections 8000 --check-seconds 1", 8, 12)
+
+    def restart(self) -> None:
+        self.control("stop")
+        began = time.monotonic()
+        self.control("start")
+        print(f"ports open after {time.monotonic() - began:.1f} s")
+        self.step("after a restart", "--skip-load --warmup 0 --duration 10 --check-seconds 1")
+
     def rising_rates(self) -> None:
         words = "--skip-load --find-rate 100 --find-among 800,1200,1600,2000,2500,3000 --warmup 2 --duration 8 --check-seconds 1"
         try:
@@ -81,18 +109,22 @@ class Cluster:
         )
         self.step("warm", "--skip-load --warmup 3 --duration 20 --check-seconds 2", "buyer", "search")
         self.rising_rates()
-        self.control("stop")
-        began = time.monotonic()
-        self.control("start")
-        print(f"ports open after {time.monotonic() - began:.1f} s")
-        self.step("after a restart", "--skip-load --warmup 0 --duration 10 --check-seconds 1")
+        self.restart()
 
     def play(self, part: str) -> None:
+        if part == "costs":
+            os.environ["CUTLINE_JAVA_OPTS"] = f"{self.options.java_opts} {node_costs.logging_flag(Path(self.folder))}"
+        else:
+            os.environ["CUTLINE_JAVA_OPTS"] = self.options.java_opts
         self.control(
             f"start --nodes 6 --heap {'2500m' if part == 'explosion' else '3g'} --base-port {self.options.base_port}"
         )
         if part == "life":
             self.life()
+        elif part == "costs":
+            self.costs()
+            if self.options.restart:
+                self.restart()
         elif part == "standard":
             self.step(part, "--warmup 30 --duration 30 --check-seconds 2", "buyer", "search")
         elif part == "explosion":
@@ -108,10 +140,12 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("checkout", type=Path)
     parser.add_argument("seed", type=int)
-    parser.add_argument("parts", nargs="+", choices=["life", "standard", "explosion", "rides", "helpdesk", "bank"])
+    parser.add_argument("parts", nargs="+", choices=["life", "costs", "standard", "explosion", "rides", "helpdesk", "bank"])
     parser.add_argument("--node-cores", default="0-23")
     parser.add_argument("--generator-cores", default="24-31")
     parser.add_argument("--base-port", type=int, default=19000)
+    parser.add_argument("--java-opts", default=os.environ.get("CUTLINE_JAVA_OPTS", ""), help="more flags for the nodes")
+    parser.add_argument("--restart", action="store_true", help="ends `costs` with a restart of all nodes")
     options = parser.parse_args()
     status = 0
     for part in options.parts:
