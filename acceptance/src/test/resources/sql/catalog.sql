@@ -185,3 +185,18 @@ SELECT i, proargtypes[i]::int FROM pg_proc, generate_subscripts(proargtypes, 1) 
 SELECT (information_schema._pg_expandarray(proargtypes)).n, (proargtypes::regtype[])[pronargs - 1]::text FROM pg_proc WHERE proname = 'array_recv'
 unsupported SELECT (coalesce(proallargtypes, proargtypes))[1]::int FROM pg_proc WHERE proname = 'array_recv'
 unsupported SELECT (proargtypes || proargtypes)[1]::int FROM pg_proc WHERE proname = 'array_recv'
+-- A vector's first place outlasts a cast to objects, and the objects outlast what moves the vector.
+SELECT v[0]::text, v[1]::text, v[3]::text, array_lower(v, 1), array_upper(v, 1) FROM (SELECT proargtypes::regtype[] AS v FROM pg_proc WHERE proname = 'array_recv') AS p
+WITH p AS (SELECT proargtypes::regtype[] AS v FROM pg_proc WHERE proname = 'array_recv') SELECT i, v[i]::text, (v::oid[])[i]::int, (v[1:2])[1]::text FROM p, generate_subscripts(v, 1) AS i
+SELECT (coalesce(proargtypes::regtype[], NULL))[1]::text, (CASE WHEN pronargs > 0 THEN proargtypes::regtype[] END)[1]::text FROM pg_proc WHERE proname = 'array_recv'
+SELECT (SELECT proargtypes::regtype[] FROM pg_proc WHERE proname = 'array_recv')[1]::text
+SELECT v[1]::text FROM (SELECT proargtypes::regtype[] AS v FROM pg_proc WHERE proname = 'array_recv' UNION ALL SELECT proargtypes::regtype[] FROM pg_proc WHERE proname = 'array_recv') AS p
+SELECT t::text, n FROM (SELECT proargtypes::regtype[] AS v FROM pg_proc WHERE proname = 'array_recv') AS p, unnest(v) WITH ORDINALITY AS u (t, n)
+SELECT (nullif(proargtypes::oid[], NULL))[1]::int FROM pg_proc WHERE proname = 'array_recv'
+unsupported SELECT (nullif(ARRAY[20, 21]::regtype[], NULL))[1]::text
+unsupported SELECT (coalesce(proallargtypes::regtype[], proargtypes::regtype[]))[1]::text FROM pg_proc WHERE proname = 'array_recv'
+unsupported SELECT (proargtypes::oid[] || 7::oid)[1]::int FROM pg_proc WHERE proname = 'array_recv'
+unsupported SELECT (CASE WHEN pronargs = 0 THEN proargtypes::oid[] ELSE '{7,8}' END)[1]::int FROM pg_proc WHERE proname = 'array_recv'
+unsupported SELECT v[1]::int FROM (SELECT proargtypes::oid[] AS v FROM pg_proc WHERE proname = 'array_recv' UNION ALL SELECT '{7,8}') AS p
+unsupported SELECT (lag(ARRAY[7, 8]::oid[], 1, proargtypes::oid[]) OVER ())[1]::int FROM pg_proc WHERE proname = 'array_recv'
+unsupported WITH RECURSIVE r (n, v, x) AS (SELECT 1, ARRAY[7, 8]::oid[], 0 UNION ALL SELECT n + 1, proargtypes::oid[], v[1]::int FROM r, pg_proc WHERE proname = 'array_recv' AND n < 3) SELECT n, x FROM r

@@ -1,5 +1,6 @@
 package io.cutline.sql.bind;
 
+import io.cutline.sql.parse.SqlException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.AggregateCall;
@@ -71,7 +72,9 @@ final class CallBinder {
     /** For a function that gives a set, it is the variable that will hold each of its values. */
     Expr value(Term.Call call) {
         Expr value = valueOrSet(call);
-        if (!(value instanceof Expr.Call function && function.op().returnsSet())) {
+        if (KEEP_AN_OID.contains(call.name()) && value.type().isArray() && operands.objectAmong(call.args()).isObject()) {
+            throw SqlException.unsupported(call.name() + " of an array of objects, such as a regtype[],", call.at());
+        } else if (!(value instanceof Expr.Call function && function.op().returnsSet())) {
             return value;
         } else if (scope.aggregates() == null) {
             throw ErrorCode.UNSUPPORTED.error("set-returning functions are not allowed in ", scope.clause());
@@ -107,14 +110,19 @@ final class CallBinder {
         if (CHOOSE_AN_ARGUMENT.contains(name)) {
             return operands.objectAmong(call.args());
         } else if (CHOOSE_A_ROW.contains(name)) {
-            return operands.objectOf(call.args().getFirst());
+            ObjectType chosen = operands.objectOf(call.args().getFirst());
+            return call.args().size() < 3
+                    ? chosen
+                    : chosen.withPlacesOf(operands.objectAmong(List.of(call.args().getFirst(), call.args().getLast())));
         } else if (call.withinGroup()) {
             return operands.objectOf(call.order().getFirst().term()).inArray();
         } else if (MOVE_ELEMENTS.contains(name)) {
-            ObjectType moved = operands.objectAmong(call.args());
-            return moved.mayCountFromZero() && !name.equals("unnest") ? moved.extended() : moved.inArray();
+            return name.equals("unnest")
+                    ? operands.objectAmong(call.args()).inArray()
+                    : operands.objectJoining(call.args());
         } else if (KEEP_AN_OID.contains(name)) {
-            return operands.objectAmong(call.args()).isOid() ? ObjectType.OID : ObjectType.NONE;
+            return (operands.objectAmong(call.args()).isOid() ? ObjectType.OID : ObjectType.NONE)
+                    .withPlacesOf(operands.placesOf(call.args().getFirst()));
         } else if (name.equals("pg_typeof")) {
             return ObjectType.REGTYPE;
         }
@@ -125,7 +133,7 @@ final class CallBinder {
         List<Expr> args = arguments(call.name(), call.args());
         Expr value = scalar(call, args);
         if (TELL_PLACES.contains(call.name())
-                && operands.boundsOf(call.args().getFirst()).countsFromZero()) {
+                && operands.placesOf(call.args().getFirst()).countsFromZero()) {
             return fromZero(call.name(), args, value);
         }
         if (args.stream().noneMatch(arg -> arg.type().isArray())) {

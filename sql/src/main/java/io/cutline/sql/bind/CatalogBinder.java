@@ -281,7 +281,7 @@ final class CatalogBinder {
             return typing.coerce(unsigned(operand), Type.OID);
         }
         Expr name = typing.resolved(operand);
-        ErrorCode missing = switch (object) {
+        ErrorCode missing = switch (object.kind()) {
             case REGCLASS -> ErrorCode.INDEX_NOT_FOUND;
             case REGTYPE -> ErrorCode.UNDEFINED_SETTING;
             default -> ErrorCode.UNSUPPORTED;
@@ -293,7 +293,7 @@ final class CatalogBinder {
                 typing.function(
                         "concat",
                         List.of(Typing.string(object.sqlName() + " \""), name, Typing.string("\" does not exist"))));
-        if (object == ObjectType.REGTYPE) {
+        if (object.kind() == ObjectType.Kind.REGTYPE) {
             // A look-up that no row of a join reaches is not run, but a filter below that join may still see its NULL.
             Expr notRun = typing.isNull(function("to_regtype", List.of(typing.resolved(Typing.string("int4"))), at)
                     .orElseThrow());
@@ -302,7 +302,7 @@ final class CatalogBinder {
         Expr oid = function("to_" + object.sqlName(), List.of(name), at).orElseThrow();
         // The text may give the oid itself. For a regclass only a bare literal may, or the parameter that the plan
         // cache has made of one.
-        Expr isNumber = operand.type() == Type.UNKNOWN || object != ObjectType.REGCLASS
+        Expr isNumber = operand.type() == Type.UNKNOWN || object.kind() != ObjectType.Kind.REGCLASS
                 ? typing.operator("~", name, Typing.string("^([0-9]+|-)$"))
                 : Expr.FALSE;
         return typing.caseWhen(

@@ -126,7 +126,7 @@ final class Grouping {
             return operand;
         }
         List<Expr> nulls = Collections.nCopies(
-                List.of(ObjectType.values()).indexOf(object), new Expr.Literal(operand.type(), null));
+                List.of(ObjectType.Kind.values()).indexOf(object.kind()), new Expr.Literal(operand.type(), null));
         return new Expr.Call(Op.COALESCE, operand.type(), Lists.concat(List.of(operand), nulls));
     }
 

@@ -5,85 +5,102 @@ import java.util.Locale;
 import java.util.stream.Stream;
 
 /**
- * Whether a value is an object such as a {@code regclass}. To expressions and plans that is just its oid, so this goes beside each
- * column, and the name is looked up only where the value becomes text or is sent to the client. An array of objects has the type of
- * its elements.
+ * What PostgreSQL's type of a value says, and the engine's does not: whether it is an object such as a {@code regclass}, and where an
+ * array's places begin. To expressions and plans an object is just its oid, so this goes beside each column, and the name is looked up only
+ * where the value becomes text or is sent to the client. An array of objects has the kind of its elements.
  */
-enum ObjectType {
-    NONE,
-    /** An oid that has no name. It is a number to the client, but it has no sign and no arithmetic. */
-    OID,
-    REGCLASS,
-    REGTYPE,
-    REGNAMESPACE,
-    REGROLE,
-    REGPROC,
-    /** A number that is an object in some rows only. Which type wins depends on types that are not told apart here. */
-    MIXED,
-    /** One of the catalog's vectors, such as {@code indkey}. Its places count from 0, where the engine's arrays count from 1. */
-    VECTOR,
-    /** An array that was made of a vector, and may count from either. Its places are refused. */
-    MAYBE_VECTOR;
+record ObjectType(Kind kind, FirstPlace firstPlace) {
+    static final ObjectType NONE = of(Kind.NONE);
+    static final ObjectType OID = of(Kind.OID);
+    static final ObjectType REGTYPE = of(Kind.REGTYPE);
+    static final ObjectType REGPROC = of(Kind.REGPROC);
+
+    /** One of the catalog's vectors, such as {@code indkey}. */
+    static final ObjectType VECTOR = new ObjectType(Kind.NONE, FirstPlace.ZERO);
+
+    enum Kind {
+        NONE,
+        /** An oid that has no name. It is a number to the client, but it has no sign and no arithmetic. */
+        OID,
+        REGCLASS,
+        REGTYPE,
+        REGNAMESPACE,
+        REGROLE,
+        REGPROC,
+        /** A number that is an object in some rows only. Which type wins depends on types that are not told apart here. */
+        MIXED
+    }
+
+    enum FirstPlace {
+        /** As all the engine's arrays count. */
+        ONE,
+        ZERO,
+        /** Of an array that was made of a vector. Its places are refused. */
+        EITHER
+    }
+
+    private static ObjectType of(Kind kind) {
+        return new ObjectType(kind, FirstPlace.ONE);
+    }
 
     /** What a cast to this type gives. */
     static ObjectType named(String type) {
-        return switch (type) {
-            case "oid" -> OID;
-            case "regclass", "_regclass" -> REGCLASS;
-            case "regtype", "_regtype" -> REGTYPE;
-            case "regnamespace", "_regnamespace" -> REGNAMESPACE;
-            case "regrole", "_regrole" -> REGROLE;
-            case "regproc" -> REGPROC;
-            default -> NONE;
-        };
+        return of(
+                switch (type) {
+                    case "oid" -> Kind.OID;
+                    case "regclass", "_regclass" -> Kind.REGCLASS;
+                    case "regtype", "_regtype" -> Kind.REGTYPE;
+                    case "regnamespace", "_regnamespace" -> Kind.REGNAMESPACE;
+                    case "regrole", "_regrole" -> Kind.REGROLE;
+                    case "regproc" -> Kind.REGPROC;
+                    default -> Kind.NONE;
+                });
     }
 
     /** Of a choice among values, none of which is a bare literal. */
     static ObjectType common(Stream<ObjectType> types) {
-        return types.reduce((a, b) -> a == b
-                        ? a
-                        : a.mayCountFromZero() || b.mayCountFromZero()
-                                ? MAYBE_VECTOR
-                                : a.isObject() || b.isObject() ? MIXED : OID)
+        return types.reduce((a, b) -> new ObjectType(
+                        a.kind == b.kind ? a.kind : a.isObject() || b.isObject() ? Kind.MIXED : Kind.OID,
+                        a.firstPlace == b.firstPlace ? a.firstPlace : FirstPlace.EITHER))
                 .orElse(NONE);
     }
 
-    /** Of an array of these. One of plain oids is like any other. */
+    /** Of an array of these, or of an element or a slice of this array. One of plain oids is like any other. */
     ObjectType inArray() {
-        return this == OID || mayCountFromZero() ? NONE : this;
+        return isObject() ? of(kind) : NONE;
     }
 
-    /** Of an array that keeps the first place of this one, unless that is empty or NULL. */
-    ObjectType extended() {
-        return mayCountFromZero() ? MAYBE_VECTOR : NONE;
+    ObjectType withPlacesOf(ObjectType array) {
+        return new ObjectType(kind, array.firstPlace);
     }
 
-    boolean mayCountFromZero() {
-        return this == VECTOR || this == MAYBE_VECTOR;
+    /** Of a value that may also be an array that counts from 1, such as a literal, or what is joined to this one where that is empty. */
+    ObjectType orFromOne() {
+        return firstPlace == FirstPlace.ZERO ? new ObjectType(kind, FirstPlace.EITHER) : this;
     }
 
     /** Whether the places of this array count from 0. */
     boolean countsFromZero() {
-        if (this == MAYBE_VECTOR) {
+        if (firstPlace == FirstPlace.EITHER) {
             throw ErrorCode.UNSUPPORTED.error(
                     "places in an array that is made of a vector, such as indkey, are not supported");
         }
-        return this == VECTOR;
+        return firstPlace == FirstPlace.ZERO;
     }
 
     boolean isObject() {
-        return isOid() && this != OID;
+        return isOid() && kind != Kind.OID;
     }
 
     boolean isOid() {
-        return this != NONE && !mayCountFromZero();
+        return kind != Kind.NONE;
     }
 
     String sqlName() {
-        if (this == MIXED) {
+        if (kind == Kind.MIXED) {
             throw ErrorCode.UNSUPPORTED.error(
                     "a choice between an object, such as a regclass, and another type is not supported");
         }
-        return name().toLowerCase(Locale.ROOT);
+        return kind.name().toLowerCase(Locale.ROOT);
     }
 }

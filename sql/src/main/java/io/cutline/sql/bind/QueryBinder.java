@@ -162,6 +162,9 @@ final class QueryBinder {
                     "a column of a recursive query has a narrower type in its non-recursive term than overall",
                     last.at(),
                     "Cast the output of the non-recursive term.");
+        } else if (!Lists.map(unified.objects(), ObjectType::firstPlace)
+                .equals(Lists.map(seed.objects(), ObjectType::firstPlace))) {
+            throw SqlException.unsupported("a recursion that mixes a vector, such as indkey, with other arrays", last.at());
         }
         return new Output(
                 workspace.recursion(table.id(), start, computed(step.rows(), typed.getLast()), distinct),
@@ -291,10 +294,7 @@ final class QueryBinder {
                     ErrorCode.SYNTAX_ERROR, "each part of " + construct + " must have the same number of columns", at);
         }
         List<ObjectType> objects = IntStream.range(0, width)
-                .mapToObj(column -> ObjectType.common(rows.stream()
-                        .map(row -> row.get(column))
-                        .filter(field -> field.value().type() != Type.UNKNOWN)
-                        .map(Field::object)))
+                .mapToObj(column -> objectAmong(Lists.map(rows, row -> row.get(column))))
                 .toList();
         return Binder.at(at, () -> {
             List<List<Expr>> values = Lists.map(
@@ -304,6 +304,17 @@ final class QueryBinder {
                             .toList());
             return new Unified(coerced(values, construct), objects);
         });
+    }
+
+    private static ObjectType objectAmong(List<Field> fields) {
+        ObjectType common = ObjectType.common(fields.stream()
+                .filter(field -> field.value().type() != Type.UNKNOWN)
+                .map(Field::object));
+        return fields.stream()
+                        .map(Field::value)
+                        .anyMatch(value -> value.type() == Type.UNKNOWN && !value.equals(Typing.nullLiteral()))
+                ? common.orFromOne()
+                : common;
     }
 
     private List<List<Expr>> coerced(List<List<Expr>> rows, String construct) {

@@ -88,12 +88,11 @@ final class TermBinder {
     /** The term must have been bound. */
     ObjectType objectOf(Term term) {
         return switch (term) {
-            case Term.Cast cast when ObjectType.named(cast.type()).isOid() -> ObjectType.named(cast.type());
-            case Term.Cast cast when cast.type().startsWith("_") -> boundsOf(cast.operand());
-            case Term.Infix joined
-            when joined.symbol().equals("||") ->
-                ObjectType.common(Stream.of(joined.left(), joined.right()).map(this::boundsOf))
-                        .extended();
+            case Term.Cast cast when cast.type().startsWith("_") ->
+                ObjectType.named(cast.type()).withPlacesOf(placesOf(cast.operand()));
+            case Term.Cast cast -> ObjectType.named(cast.type());
+            case Term.Infix joined when joined.symbol().equals("||") ->
+                ObjectType.common(Stream.of(joined.left(), joined.right()).map(this::placesOf)).orFromOne();
             case Term.Name name -> scope.column(name).object();
             case Term.Parameter parameter when parameter.declared() == Declared.OID -> ObjectType.OID;
             case Term.Scalar scalar -> subquery(scalar.query()).objects().getFirst();
@@ -107,23 +106,29 @@ final class TermBinder {
         };
     }
 
-    /** Whether it is a vector. A cast to another array keeps that. */
-    ObjectType boundsOf(Term array) {
-        if (!binder.catalog().hasGivenVector()) {
-            return ObjectType.NONE;
-        }
-        ObjectType object = array instanceof Term.Cast cast && cast.type().startsWith("_")
-                ? boundsOf(cast.operand())
-                : objectOf(array);
-        return object.mayCountFromZero() ? object : ObjectType.NONE;
+    /** Says only where its places begin. */
+    ObjectType placesOf(Term array) {
+        return binder.catalog().hasGivenVector() ? ObjectType.NONE.withPlacesOf(objectOf(array)) : ObjectType.NONE;
+    }
+
+    /** Of an array that is put together from these arrays and elements. */
+    ObjectType objectJoining(List<Term> parts) {
+        ObjectType common = objectAmong(parts);
+        return common.inArray().withPlacesOf(common).orFromOne();
     }
 
     ObjectType objectAmong(List<Term> choices) {
-        return ObjectType.common(choices.stream()
-                .filter(term -> !(term instanceof Term.Null
-                        || term instanceof Term.Text
-                        || (term instanceof Term.Parameter parameter && parameter.declared() != Declared.OID)))
-                .map(this::objectOf));
+        ObjectType common = ObjectType.common(
+                choices.stream().filter(term -> !isUntyped(term)).map(this::objectOf));
+        return choices.stream().anyMatch(term -> isUntyped(term) && !(term instanceof Term.Null))
+                ? common.orFromOne()
+                : common;
+    }
+
+    private static boolean isUntyped(Term term) {
+        return term instanceof Term.Null
+                || term instanceof Term.Text
+                || (term instanceof Term.Parameter parameter && parameter.declared() != Declared.OID);
     }
 
     /** Terms that must have one type. */
@@ -352,7 +357,7 @@ final class TermBinder {
     private Expr castToObject(Term.Cast cast) {
         Expr value = bind(cast.operand());
         ObjectType from = objectOf(cast.operand());
-        if (scope.aggregates() != null && from != objectOf(cast) && value.type().isInteger()) {
+        if (scope.aggregates() != null && from.kind() != objectOf(cast).kind() && value.type().isInteger()) {
             value = scope.aggregates().castTo(objectOf(cast), value);
         }
         return binder.catalog().cast(new Field("", value, from), cast);
@@ -440,7 +445,7 @@ final class TermBinder {
     private Expr placeIn(Term array, Expr place) {
         boolean isEnd = place instanceof Expr.Literal literal
                 && Long.valueOf(Integer.MAX_VALUE).equals(literal.value());
-        return boundsOf(array).countsFromZero() && !isEnd ? typing.operator("+", place, Typing.number("1")) : place;
+        return placesOf(array).countsFromZero() && !isEnd ? typing.operator("+", place, Typing.number("1")) : place;
     }
 
     /** The operators of {@code pg_trgm}. */
