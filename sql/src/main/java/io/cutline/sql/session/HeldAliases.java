@@ -261,9 +261,10 @@ final class HeldAliases implements MetadataView {
                         Maps.filterKeys(index.aliases(), alias -> !own.containsKey(alias)), index.aliasedIn()));
     }
 
+    /** An index that has taken another's place by a reshape keeps its aliases, so that a read by one is told to retry. */
     private static IndexInfo withAliasesIn(ClusterState then, IndexInfo index) {
         return then.index(index.name())
-                .filter(old -> old.uuid().equals(index.uuid()))
+                .filter(old -> old.line().equals(index.line()))
                 .map(old -> index.withAliases(old.aliases(), old.aliasedIn()))
                 .orElseGet(() -> index.withAliases(Map.of(), 0));
     }

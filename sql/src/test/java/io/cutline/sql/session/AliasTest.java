@@ -1,5 +1,16 @@
 package io.cutline.sql.session;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.Optional;
+import java.util.UUID;
+import io.cutline.core.ErrorCode;
+import io.cutline.core.CutlineException;
+import io.cutline.metadata.ReshapeChange;
+import io.cutline.metadata.Reshape.Progress;
+import io.cutline.metadata.Reshape.Stage;
+import io.cutline.metadata.Reshape;
+import io.cutline.metadata.IndexInfo;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -70,6 +81,39 @@ class AliasTest {
         run(session, "BEGIN ISOLATION LEVEL REPEATABLE READ");
         run(session, "SELECT status FROM orders");
         assertThatThrownBy(() -> run(session, QUERY)).hasMessageContaining("alias");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {QUERY, "SELECT k FROM v1"})
+    void repeatableReadOutlastsASwitchAndIsToldToRetryOnceTheFormerIndexIsGone(String query) {
+        run(session, "BEGIN ISOLATION LEVEL REPEATABLE READ");
+        run(session, "SELECT status FROM orders");
+        UUID former = node.state().requireIndex("v1").uuid();
+        UUID later = switchToACopyOf("v1");
+        run(session, query);
+        assertThat(node.queries.getLast().indices().get("v1").uuid()).isEqualTo(former);
+
+        node.reshape(new ReshapeChange.Discard("v1", later, Optional.empty(), false));
+
+        assertThatThrownBy(() -> run(session, query))
+                .isInstanceOfSatisfying(
+                        CutlineException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.CUT_DOES_NOT_COVER));
+        run(session, "ROLLBACK");
+        assertThat(indexRead(session, query)).isEqualTo("v1");
+    }
+
+    private UUID switchToACopyOf(String name) {
+        IndexInfo holder = node.state().requireIndex(name);
+        var copy = new IndexInfo(name, new UUID(7, 7), 0, true, holder.settings(), holder.mapping(), List.of());
+        node.reshape(new ReshapeChange.Begin(copy, new Reshape.Terms(holder.uuid(), 0, 1000), true));
+        node.reshape(new ReshapeChange.Advance(name, turnOf(name), Stage.COPYING, Stage.READY, Progress.NONE));
+        node.reshape(new ReshapeChange.Advance(name, turnOf(name), Stage.READY, Stage.SEALING, Progress.NONE));
+        node.reshape(new ReshapeChange.Switch(name, turnOf(name), Progress.NONE));
+        return copy.uuid();
+    }
+
+    private long turnOf(String name) {
+        return node.state().requireIndex(name).reshape().orElseThrow().turn();
     }
 
     @Test

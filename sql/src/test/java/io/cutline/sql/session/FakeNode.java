@@ -1,5 +1,6 @@
 package io.cutline.sql.session;
 
+import io.cutline.metadata.ReshapeChange;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.cpu.QueueDelay;
@@ -147,6 +148,11 @@ final class FakeNode implements MetadataView, Cuts, Engine, Transport, Scheduler
         known = agreed;
     }
 
+    void reshape(ReshapeChange change) {
+        agreed = change.applyTo(agreed).withVersion(agreed.version() + 1);
+        known = agreed;
+    }
+
     void replace(IndexInfo index) {
         change(indices -> indices.put(index.name(), index));
     }
@@ -254,7 +260,7 @@ final class FakeNode implements MetadataView, Cuts, Engine, Transport, Scheduler
         whileAcquiring.run();
         Map<UUID, Cut.Numbers> numbers = new HashMap<>();
         cutId++;
-        agreed.indices().values().forEach(index -> numbers.put(index.uuid(), new Cut.Numbers(0, new long[] {cutId})));
+        agreed.indices().values().forEach(index -> numbers.put(index.uuid(), new Cut.Numbers(index.epoch(), new long[] {cutId})));
         Cut cut = new Cut(
                 cutId,
                 numbers,
