@@ -1,5 +1,7 @@
 package io.cutline.shard.column;
 
+import io.cutline.shard.document.RereadDates;
+import java.util.stream.Stream;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.data.Type;
@@ -165,7 +167,7 @@ public final class ColumnCache {
 
     private synchronized SharedField addField(FieldName name) {
         BitSet taken = new BitSet();
-        askedFields(name.index()).forEach(field -> taken.set(field.slot()));
+        fieldsOf(name.index()).forEach(field -> taken.set(field.slot()));
         Dictionary dictionary = name.column().type() == Type.TEXT ? new Dictionary(dictionaryRoomBytes) : null;
         SharedField field = new SharedField(
                 this, name.column(), taken.nextClearBit(0), dictionary, other -> field(name.index(), other));
@@ -201,10 +203,13 @@ public final class ColumnCache {
     }
 
     public List<SharedField> askedFields(UUID index) {
+        return fieldsOf(index).filter(field -> !RereadDates.isReread(field.column())).toList();
+    }
+
+    private Stream<SharedField> fieldsOf(UUID index) {
         return fields.entrySet().stream()
                 .filter(entry -> entry.getKey().index().equals(index))
-                .map(Map.Entry::getValue)
-                .toList();
+                .map(Map.Entry::getValue);
     }
 
     public long offHeapBytes() {

@@ -1,5 +1,6 @@
 package io.cutline.shard.column;
 
+import io.cutline.shard.document.RereadDates;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.FieldType;
 import io.cutline.core.data.Type;
@@ -42,6 +43,7 @@ public final class WarmSet {
                     // Joins read the text of their key in every segment only while they wait for their index.
                     .filter(column -> rows > 0
                             && counts.test(column)
+                            && !RereadDates.isReread(column.field().column())
                             && !(column.field().isJoined() && column.field().dictionary() != null))
                     .map(column -> new Depth(column.field().column(), rows, column.hasPostings() ? rows : 0))
                     .forEach(more -> depths.merge(

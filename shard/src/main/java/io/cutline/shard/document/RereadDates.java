@@ -1,5 +1,6 @@
 package io.cutline.shard.document;
 
+import io.cutline.core.data.Column;
 import io.cutline.core.data.FieldOption;
 import io.cutline.core.data.FieldType;
 import io.cutline.core.data.Mapping;
@@ -62,6 +63,15 @@ public final class RereadDates {
         Map<FieldOption, String> options = new TreeMap<>(field.options());
         options.put(FieldOption.IGNORE_ABOVE, byShippedRules ? BY_SHIPPED_RULES : AS_THE_SHARD_DOES);
         return new Mapping.Field(field.name(), field.type(), options);
+    }
+
+    /** Whether {@link #of} made it. Such a column is read once, and costs a parse of every source, so it is never built ahead of need. */
+    public static boolean isReread(Column column) {
+        return column.field()
+                .filter(RereadDates::holdsDates)
+                .map(field -> field.options().get(FieldOption.IGNORE_ABOVE))
+                .filter(mark -> mark.equals(AS_THE_SHARD_DOES) || mark.equals(BY_SHIPPED_RULES))
+                .isPresent();
     }
 
     static boolean goesByShippedRules(Mapping.Field field) {

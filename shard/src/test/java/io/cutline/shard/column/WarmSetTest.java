@@ -1,5 +1,8 @@
 package io.cutline.shard.column;
 
+import io.cutline.shard.document.RereadDates;
+import java.util.stream.Stream;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.core.data.Column;
@@ -29,6 +32,22 @@ class WarmSetTest {
         WarmSet.renew(cache, INDEX, WarmSet.of(cache, source));
 
         assertThat(cache.askedFields(INDEX)).map(SharedField::column).containsExactly(column);
+    }
+
+    /** Or else every new segment, and every restart, would parse its sources. */
+    @Test
+    void datesThatWereReadAgainAreNeitherBuiltAheadNorKept() {
+        var date = new Mapping.Field("at", FieldType.DATE);
+        Column longText = new Mapping.Field(
+                        "note", FieldType.KEYWORD, Map.of(FieldOption.IGNORE_ABOVE, Integer.toString(Integer.MAX_VALUE)))
+                .column();
+        List<SharedField> fields = Stream.of(
+                        RereadDates.of(date, true).column(), RereadDates.of(date, false).column(), date.column(), longText)
+                .map(column -> cache.field(INDEX, column))
+                .toList();
+        assertThat(fields).map(SharedField::slot).doesNotHaveDuplicates();
+        assertThat(cache.askedFields(INDEX)).map(SharedField::column).containsExactlyInAnyOrder(date.column(), longText);
+        assertThat(WarmSet.of(cache, INDEX).lines()).hasSize(2);
     }
 
     @Test
