@@ -262,25 +262,9 @@ public final class Archive {
     }
 
     private void noteDeletion(SnapshotName snapshot, long millis) throws IOException {
-        write(new DeletionNote(Optional.of(snapshot.name()), snapshot.id(), millis).key(), headToKeep(snapshot));
-    }
-
-    /** One that has not ended cannot be restored, so it needs nothing that it has borrowed. A damaged one can still be deleted. */
-    private byte[] headToKeep(SnapshotName snapshot) throws IOException {
-        Optional<byte[]> head = read(snapshot.key());
-        if (head.isEmpty() || read(folderOf(snapshot.id()) + ENDED).isPresent()) {
-            return head.orElse(new byte[1]);
-        }
-        try {
-            return Records.seal(
-                    Head.class,
-                    new Head(
-                            Records.unseal(Head.class, head.get(), snapshot.key())
-                                    .begun(),
-                            List.of()));
-        } catch (Damaged | TooNew _) {
-            return head.get();
-        }
+        write(
+                new DeletionNote(Optional.of(snapshot.name()), snapshot.id(), millis).key(),
+                read(snapshot.key()).orElse(new byte[1]));
     }
 
     List<DeletionNote> deletionNotes() throws IOException {

@@ -1,5 +1,8 @@
 package io.cutline.snapshot.archive;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import java.util.stream.Stream;
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
@@ -25,7 +28,8 @@ import org.apache.lucene.util.IOUtils;
  * One collection of a repository's garbage. It may be paused or stopped at any step.
  *
  * <p>No blob goes only because another seems to be missing. A listed snapshot whose needs cannot be read stops the sweep, and one that is not
- * listed keeps its files until a {@link DeletionNote} about it is a day old.
+ * listed keeps its files until a {@link DeletionNote} about it is a day old. While what such a one has borrowed cannot be read,
+ * it may have borrowed anything.
  *
  * @param isPurged says of a deleted snapshot that a client wants its files freed at once
  */
@@ -39,6 +43,7 @@ record Sweep(
     private static final Pattern OURS = Pattern.compile(
             "%s/%s/([0-9a-f]{64}|%s)(\\.%2$s\\.part)?".formatted(Archive.DATA, Archive.ID, Archive.ENDED));
 
+    private static final Logger LOG = LoggerFactory.getLogger(Sweep.class);
     private static final int ATTEMPTS = 20;
 
     /** @param deleted by this sweep's own caller, who may have had no room for their notes */
@@ -76,10 +81,16 @@ record Sweep(
                 .filter(note -> note.name().isPresent() && !isOver(note))
                 .map(DeletionNote::id)
                 .collect(Collectors.toSet());
-        archive.each(Sets.difference(Sets.union(ownersOf(blobs), noted), Sets.union(listed, deleted)), gone -> {
-            spareIfKept(gone, notes.get(gone), blobs, garbage.keySet());
-            return gone;
-        });
+        Optional<String> doubt = archive
+                .each(
+                        Sets.difference(Sets.union(ownersOf(blobs), noted), Sets.union(listed, deleted)),
+                        gone -> spareIfKept(gone, notes.get(gone), blobs, garbage.keySet()))
+                .stream()
+                .flatMap(Optional::stream)
+                .findFirst();
+        if (doubt.isPresent() && !garbage.isEmpty()) {
+            return freeNothing(doubt.get(), Stream.concat(deleted.stream(), ownersOf(blobs).stream()).anyMatch(isPurged));
+        }
         Set<UUID> losing = Sets.difference(ownersOf(garbage.keySet()), listed);
         if (beingRestored.get().stream().anyMatch(losing::contains)) {
             return new LongSummaryStatistics();
@@ -114,8 +125,18 @@ record Sweep(
         return Archive.folderOf(snapshot) + Archive.ENDED;
     }
 
-    /** For a snapshot that has files, and is not listed. */
-    private void spareIfKept(UUID gone, List<DeletionNote> notes, Set<String> blobs, Set<String> garbage)
+    /** The doubt ends within a day, so only a client that wants files freed at once gets an error. */
+    private static LongSummaryStatistics freeNothing(String doubt, boolean isUrgent) throws Damaged {
+        String reason = "no file is freed for up to a day, since " + doubt;
+        if (isUrgent) {
+            throw new Damaged(reason);
+        }
+        LOG.warn("In a repository, {}", reason);
+        return new LongSummaryStatistics();
+    }
+
+    /** For a snapshot that has files, and is not listed. Says why, if it may need any other file too. */
+    private Optional<String> spareIfKept(UUID gone, List<DeletionNote> notes, Set<String> blobs, Set<String> garbage)
             throws IOException {
         List<DeletionNote> ofClients =
                 notes.stream().filter(note -> note.name().isPresent()).toList();
@@ -125,16 +146,18 @@ record Sweep(
                     () -> store.write(new DeletionNote(Optional.empty(), gone, nowMillis).key(), new byte[1], 1));
         }
         if (ofClients.isEmpty()) {
-            if (notes.stream().noneMatch(note -> note.isDue(nowMillis))) {
-                spareWhatCanBeRead(gone, Optional.empty(), blobs, garbage);
+            if (notes.stream().noneMatch(note -> note.isDue(nowMillis))
+                    && !spareWhatCanBeRead(gone, blobs, garbage)) {
+                return Optional.of("a snapshot without a name has no end or no manifest. Try again, or give it up by removing " + Archive.folderOf(gone));
             }
         } else if (ofClients.stream().noneMatch(this::isOver) || hasHead(ofClients.getFirst())) {
             try {
-                spareWhatCanBeRead(gone, Optional.of(ofClients.getFirst()), blobs, garbage);
+                return spareWhatCanBeRead(gone, blobs, garbage) ? Optional.empty() : spareBases(ofClients.getFirst(), garbage);
             } catch (TooNew _) {
                 spareFolderOf(gone, garbage);
             }
         }
+        return Optional.empty();
     }
 
     /** As after a deletion that stopped between its two steps. */
@@ -142,36 +165,36 @@ record Sweep(
         return store.read(note.snapshot().orElseThrow().key(), _ -> true).isPresent();
     }
 
-    /** One that is damaged keeps only its own files, since deleting it must let the sweep go on. */
-    private void spareWhatCanBeRead(UUID gone, Optional<DeletionNote> ofClient, Set<String> blobs, Set<String> garbage)
-            throws IOException {
+    /**
+     * One that is damaged keeps only its own files, since deleting it must let the sweep go on.
+     *
+     * @return false if a record of its needs seems to be missing, and so may only have been overlooked
+     */
+    private boolean spareWhatCanBeRead(UUID gone, Set<String> blobs, Set<String> garbage) throws IOException {
         try {
             spare(gone, archive.ended(gone).orElseThrow(() -> new Damaged.Missing(endedKeyOf(gone))), garbage);
+            return true;
         } catch (Damaged e) {
             if (e instanceof Damaged.Missing missing && blobs.contains(missing.key)) {
                 throw new Damaged("no file is freed, since " + missing.key + " is listed, and not found. Try again");
             }
             spareFolderOf(gone, garbage);
-            if (e instanceof Damaged.Missing && ofClient.isPresent()) {
-                spareBases(ofClient.get(), garbage);
-            }
+            return !(e instanceof Damaged.Missing);
         }
     }
 
-    /** What seems to be missing may only have been overlooked, so all that the snapshot may have borrowed stays. */
-    private void spareBases(DeletionNote note, Set<String> garbage) throws IOException {
+    /** Spares all that the snapshot may have borrowed, or says why that is unknown. */
+    private Optional<String> spareBases(DeletionNote note, Set<String> garbage) throws IOException {
         try {
-            for (Piece base : archive.head(note).map(Archive.Head::bases).orElse(List.of())) {
+            for (Piece base : archive.head(note).orElseThrow(() -> new Damaged.Missing(note.key())).bases()) {
                 spare(base, garbage);
             }
-        } catch (Damaged e) {
-            if (!(e instanceof Damaged.Missing)) {
-                return;
-            }
-
-            throw new Damaged(
-                    "no file is freed, since the deleted %s has no end or no manifest, and %s. Try again, or give it up by _cleanup?purge"
-                            .formatted(note.snapshot().orElseThrow(), e.getMessage()));
+            return Optional.empty();
+        } catch (Damaged.Missing e) {
+            return Optional.of("the deleted %s has no end or no manifest, and %s. Try again, or give it up by _cleanup?purge"
+                    .formatted(note.snapshot().orElseThrow(), e.getMessage()));
+        } catch (Damaged _) {
+            return Optional.empty();
         }
     }
 

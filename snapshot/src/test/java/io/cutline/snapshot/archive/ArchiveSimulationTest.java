@@ -1,5 +1,6 @@
 package io.cutline.snapshot.archive;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
@@ -254,7 +255,7 @@ class ArchiveSimulationTest {
             for (String hidden : before.keySet()) {
                 for (Hiding.From from : Hiding.From.values()) {
                     try {
-                        new Archive(new Hiding(new MemoryStore(blobs, () -> {}), hidden, from)).sweep(List::of);
+                        new Archive(new Hiding(new MemoryStore(blobs, () -> {}), Set.of(hidden), from)).sweep(List::of);
                     } catch (Damaged e) {
                         assertThat(e).hasMessageContaining("no file is freed");
                     }
@@ -269,7 +270,64 @@ class ArchiveSimulationTest {
         }
     }
 
-    private record Hiding(BlobStore store, String hidden, From from) implements BlobStore {
+    /** With every blob of it hidden, the repository is one that never had it. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSnapshotKeepsWhatItBorrowedWhileAnyOfItsBlobsIsSeen(boolean isDeleted) throws IOException {
+        SnapshotName b = borrowerOfAPurgedOne();
+        Set<String> needed = Set.copyOf(Sets.difference(neededKeys(), Set.of(b.key())));
+        if (isDeleted) {
+            observer.delete(b);
+        }
+        Set<String> own = Set.copyOf(Sets.filter(blobs.keySet(), key -> key.contains(b.id().toString())));
+        assertThat(own).hasSize(4);
+        NavigableMap<String, byte[]> before = new TreeMap<>(blobs);
+        for (Set<String> hidden : Sets.filter(Sets.powerSet(own), some -> !some.equals(own))) {
+            for (Hiding.From from : Hiding.From.values()) {
+                for (int sweeps = 0; sweeps < 2; sweeps++) {
+                    try {
+                        new Archive(new Hiding(new MemoryStore(blobs, () -> {}), hidden, from)).sweep(List::of);
+                    } catch (Damaged e) {
+                        assertThat(e).hasMessageContaining("no file is freed");
+                    }
+                }
+                assertThat(blobs.keySet()).as("%s hidden from %s", hidden, from).containsAll(needed);
+                blobs.clear();
+                blobs.putAll(before);
+            }
+        }
+    }
+
+    @Test
+    void soDoesOneWhoseEndIsHiddenFromItsDeletionToo() throws IOException {
+        SnapshotName b = borrowerOfAPurgedOne();
+        Set<String> needed = Set.copyOf(Sets.difference(neededKeys(), Set.of(b.key())));
+        String end = Archive.folderOf(b.id()) + Archive.ENDED;
+        Archive misled = new Archive(new Hiding(new MemoryStore(blobs, () -> {}), Set.of(end), Hiding.From.BOTH));
+        misled.delete(b);
+        misled.sweep(List::of);
+        assertThat(blobs.keySet()).containsAll(needed);
+    }
+
+    @Test
+    void filesOfNoKnownSnapshotHoldUpSweepsForADay() throws IOException {
+        borrowerOfAPurgedOne();
+        UUID unknown = observer.put(new UUID(2, 2), new byte[1], 1).owner();
+        assertThat(observer.sweep(List::of).getCount()).isZero();
+        assertThatThrownBy(() -> observer.sweepAllDeleted(List::of)).hasMessageContaining(Archive.folderOf(unknown));
+        assertThat(after(DeletionNote.KEEP_FOR).sweep(List::of).getCount()).isPositive();
+        assertThat(blobs.keySet()).containsAll(neededKeys()).noneMatch(key -> key.contains(unknown.toString()));
+    }
+
+    private SnapshotName borrowerOfAPurgedOne() throws IOException {
+        random = new SplittableRandom(1);
+        make(observer, "a");
+        make(observer, "b");
+        observer.purge(observer.list().getFirst());
+        return observer.list().getFirst();
+    }
+
+    private record Hiding(BlobStore store, Set<String> hidden, From from) implements BlobStore {
         enum From {
             READS,
             LISTS,
@@ -283,12 +341,12 @@ class ArchiveSimulationTest {
 
         @Override
         public <T> Optional<T> read(String key, IOFunction<InputStream, T> reader) throws IOException {
-            return from != From.LISTS && key.equals(hidden) ? Optional.empty() : store.read(key, reader);
+            return from != From.LISTS && hidden.contains(key) ? Optional.empty() : store.read(key, reader);
         }
 
         @Override
         public Map<String, Long> list(String folder) throws IOException {
-            return Maps.filterKeys(store.list(folder), key -> from == From.READS || !key.equals(hidden));
+            return Maps.filterKeys(store.list(folder), key -> from == From.READS || !hidden.contains(key));
         }
 
         @Override
