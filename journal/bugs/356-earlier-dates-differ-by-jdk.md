@@ -48,6 +48,7 @@ The table now lists where the two disagree until 2103, and none differs.
 
 **The cost.** After an upgrade, each date field of each shard is parsed once more in the background. The first query of such a field in a shard with earlier rows does that too, which was not timed.
 Until `finish-upgrade`, a date for which this JDK and the shipped rules differ is refused, even if all nodes have that JDK.
+At first the column of that reading was taken for one that scans want. So every new segment built it, each commit recorded it, and each restart parsed all sources again, for minutes on large shards. It is now never built ahead (`WarmSetTest`).
 
 **Left.** In a shard without earlier rows, a read looks only at fields with a `null_value` or a format that names zones. So an hour that a region has twice, copied by 09c368c4 into a field of the default format, can differ until the pass.
 The names of months and days still come from the JDK.

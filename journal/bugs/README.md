@@ -441,6 +441,7 @@ What is sent or stored changes only by its tags, and with a wire level.
 - 522: [Seven reproductions could not start](522-reproductions-that-could-not-start.md)
 - 523: [The fault check's client for snapshots was stuck](523-the-check-of-snapshots-was-stuck.md)
 - 620: [A reshape guessed at ambiguous dates](620-a-reshape-guessed-at-dates.md)
+- 525: [The alias of a reshaped index vanished from a transaction](525-alias-lost-with-a-reshape.md)
 - 621: [A reshape of a restored index used a term again](621-a-reshape-used-a-term-again.md)
 - 622: [A stopped reshape forgot that a loss had been accepted](622-a-stopped-reshape-forgot-why.md)
 - 623: [A reshape kept an `ignore_malformed` that it was asked to drop](623-a-reshape-kept-ignore-malformed.md)

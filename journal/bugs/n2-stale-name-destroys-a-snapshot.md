@@ -27,6 +27,10 @@ the same bug, one step on. Every deleted snapshot now has its day, and a blob th
 **And one more (441).** A model's independent test hid that file from the list and from reads at once. The deleted snapshot then kept its own folder, and lost what it had borrowed.
 It now keeps all that its head says it may borrow, and if that cannot be read either, nothing is freed. The simulation hides each blob from both too.
 
+That left pairs of names. With its end hidden, and its note or its head too, a snapshot was only a folder, and lost what it had borrowed. So did a live one, which nobody had noticed, and one whose end was hidden from its deletion as well, since the note then dropped its bases.
+Such a folder may have borrowed anything, so it now holds up all freeing for its day, and a note keeps the whole head. The test hides every proper subset of a snapshot's blobs. With all of them hidden, the repository is one that never had it.
+Searching the folder for manifests would hold up nothing, but would only move the bug to three names. The price is that a piece which lands after a purge, from the sender of a dead maker, holds up sweeps for a day, or until its folder is removed.
+
 **Options.**
 - *Undeleting* a snapshot would break the rule that a piece which nobody needs is never needed again. A restore from the note has no such race: at worst it fails.
 - *A repository setting* for the day would be refused by 09c368c4 nodes during an upgrade. `?purge` needs no wire level, and also serves a repository that has no room for a note.
@@ -36,4 +40,4 @@ It now keeps all that its head says it may borrow, and if that cannot be read ei
 
 **Cost.** A deleted snapshot's own files stay for a day. A sweep makes one more list.
 
-**Left.** Files go if a snapshot is missing from the list of names in two sweeps a day apart, with none between, or from both lists at once while a base's day is over. A 09c368c4 node that sweeps the same repository keeps no day.
+**Left.** Files go if a snapshot is missing from the list of names in two sweeps a day apart, with none between, or if every one of its blobs is hidden at once while a base's day is over. A 09c368c4 node that sweeps the same repository keeps no day.
