@@ -195,7 +195,7 @@ SELECT t::text, n FROM (SELECT proargtypes::regtype[] AS v FROM pg_proc WHERE pr
 SELECT (nullif(proargtypes::oid[], NULL))[1]::int FROM pg_proc WHERE proname = 'array_recv'
 unsupported SELECT (nullif(ARRAY[20, 21]::regtype[], NULL))[1]::text
 unsupported SELECT (coalesce(proallargtypes::regtype[], proargtypes::regtype[]))[1]::text FROM pg_proc WHERE proname = 'array_recv'
-unsupported SELECT (proargtypes::oid[] || 7::oid)[1]::int FROM pg_proc WHERE proname = 'array_recv'
+unsupported SELECT (array_cat(proargtypes::regtype[], proargtypes::regtype[]))[1]::text FROM pg_proc WHERE proname = 'array_recv'
 unsupported SELECT (CASE WHEN pronargs = 0 THEN proargtypes::oid[] ELSE '{7,8}' END)[1]::int FROM pg_proc WHERE proname = 'array_recv'
 unsupported SELECT v[1]::int FROM (SELECT proargtypes::oid[] AS v FROM pg_proc WHERE proname = 'array_recv' UNION ALL SELECT '{7,8}') AS p
 unsupported SELECT (lag(ARRAY[7, 8]::oid[], 1, proargtypes::oid[]) OVER ())[1]::int FROM pg_proc WHERE proname = 'array_recv'

@@ -1,7 +1,5 @@
 package io.cutline.shard.column;
 
-import io.cutline.shard.document.RereadDates;
-import java.util.stream.Stream;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.data.Type;
@@ -9,6 +7,7 @@ import io.cutline.core.memory.ChildPool;
 import io.cutline.core.memory.MemoryPool;
 import io.cutline.core.memory.MemoryUse;
 import io.cutline.core.memory.Turns;
+import io.cutline.shard.document.RereadDates;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
@@ -22,6 +21,7 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Keeps a node's column arrays, postings and dictionaries within what the memory pool allows. Its time is counted in ticks of about a second. */
 public final class ColumnCache {
@@ -203,7 +203,9 @@ public final class ColumnCache {
     }
 
     public List<SharedField> askedFields(UUID index) {
-        return fieldsOf(index).filter(field -> !RereadDates.isReread(field.column())).toList();
+        return fieldsOf(index)
+                .filter(field -> !RereadDates.isReread(field.column()))
+                .toList();
     }
 
     private Stream<SharedField> fieldsOf(UUID index) {

@@ -1,11 +1,11 @@
 package io.cutline.shard.column;
 
-import io.cutline.shard.document.RereadDates;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.FieldType;
 import io.cutline.core.data.Type;
 import io.cutline.core.wire.Codec;
 import io.cutline.core.wire.Tags;
+import io.cutline.shard.document.RereadDates;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;

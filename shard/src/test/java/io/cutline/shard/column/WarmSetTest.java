@@ -1,8 +1,5 @@
 package io.cutline.shard.column;
 
-import io.cutline.shard.document.RereadDates;
-import java.util.stream.Stream;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.core.data.Column;
@@ -13,8 +10,11 @@ import io.cutline.core.data.Type;
 import io.cutline.core.memory.MemoryPool;
 import io.cutline.core.memory.MemoryUse;
 import io.cutline.core.wire.Tags;
+import io.cutline.shard.document.RereadDates;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A commit's columns must come back as the very ones that scans ask for. */
@@ -39,14 +39,21 @@ class WarmSetTest {
     void datesThatWereReadAgainAreNeitherBuiltAheadNorKept() {
         var date = new Mapping.Field("at", FieldType.DATE);
         Column longText = new Mapping.Field(
-                        "note", FieldType.KEYWORD, Map.of(FieldOption.IGNORE_ABOVE, Integer.toString(Integer.MAX_VALUE)))
+                        "note",
+                        FieldType.KEYWORD,
+                        Map.of(FieldOption.IGNORE_ABOVE, Integer.toString(Integer.MAX_VALUE)))
                 .column();
         List<SharedField> fields = Stream.of(
-                        RereadDates.of(date, true).column(), RereadDates.of(date, false).column(), date.column(), longText)
+                        RereadDates.of(date, true).column(),
+                        RereadDates.of(date, false).column(),
+                        date.column(),
+                        longText)
                 .map(column -> cache.field(INDEX, column))
                 .toList();
         assertThat(fields).map(SharedField::slot).doesNotHaveDuplicates();
-        assertThat(cache.askedFields(INDEX)).map(SharedField::column).containsExactlyInAnyOrder(date.column(), longText);
+        assertThat(cache.askedFields(INDEX))
+                .map(SharedField::column)
+                .containsExactlyInAnyOrder(date.column(), longText);
         assertThat(WarmSet.of(cache, INDEX).lines()).hasSize(2);
     }
 

@@ -1,8 +1,5 @@
 package io.cutline.snapshot.archive;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import java.util.stream.Stream;
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
@@ -22,7 +19,10 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.lucene.util.IOUtils;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One collection of a repository's garbage. It may be paused or stopped at any step.
@@ -89,7 +89,9 @@ record Sweep(
                 .flatMap(Optional::stream)
                 .findFirst();
         if (doubt.isPresent() && !garbage.isEmpty()) {
-            return freeNothing(doubt.get(), Stream.concat(deleted.stream(), ownersOf(blobs).stream()).anyMatch(isPurged));
+            return freeNothing(
+                    doubt.get(),
+                    Stream.concat(deleted.stream(), ownersOf(blobs).stream()).anyMatch(isPurged));
         }
         Set<UUID> losing = Sets.difference(ownersOf(garbage.keySet()), listed);
         if (beingRestored.get().stream().anyMatch(losing::contains)) {
@@ -146,13 +148,16 @@ record Sweep(
                     () -> store.write(new DeletionNote(Optional.empty(), gone, nowMillis).key(), new byte[1], 1));
         }
         if (ofClients.isEmpty()) {
-            if (notes.stream().noneMatch(note -> note.isDue(nowMillis))
-                    && !spareWhatCanBeRead(gone, blobs, garbage)) {
-                return Optional.of("a snapshot without a name has no end or no manifest. Try again, or give it up by removing " + Archive.folderOf(gone));
+            if (notes.stream().noneMatch(note -> note.isDue(nowMillis)) && !spareWhatCanBeRead(gone, blobs, garbage)) {
+                return Optional.of(
+                        "a snapshot without a name has no end or no manifest. Try again, or give it up by removing "
+                                + Archive.folderOf(gone));
             }
         } else if (ofClients.stream().noneMatch(this::isOver) || hasHead(ofClients.getFirst())) {
             try {
-                return spareWhatCanBeRead(gone, blobs, garbage) ? Optional.empty() : spareBases(ofClients.getFirst(), garbage);
+                return spareWhatCanBeRead(gone, blobs, garbage)
+                        ? Optional.empty()
+                        : spareBases(ofClients.getFirst(), garbage);
             } catch (TooNew _) {
                 spareFolderOf(gone, garbage);
             }
@@ -186,13 +191,16 @@ record Sweep(
     /** Spares all that the snapshot may have borrowed, or says why that is unknown. */
     private Optional<String> spareBases(DeletionNote note, Set<String> garbage) throws IOException {
         try {
-            for (Piece base : archive.head(note).orElseThrow(() -> new Damaged.Missing(note.key())).bases()) {
+            for (Piece base : archive.head(note)
+                    .orElseThrow(() -> new Damaged.Missing(note.key()))
+                    .bases()) {
                 spare(base, garbage);
             }
             return Optional.empty();
         } catch (Damaged.Missing e) {
-            return Optional.of("the deleted %s has no end or no manifest, and %s. Try again, or give it up by _cleanup?purge"
-                    .formatted(note.snapshot().orElseThrow(), e.getMessage()));
+            return Optional.of(
+                    "the deleted %s has no end or no manifest, and %s. Try again, or give it up by _cleanup?purge"
+                            .formatted(note.snapshot().orElseThrow(), e.getMessage()));
         } catch (Damaged _) {
             return Optional.empty();
         }

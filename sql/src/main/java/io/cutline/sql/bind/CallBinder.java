@@ -1,6 +1,5 @@
 package io.cutline.sql.bind;
 
-import io.cutline.sql.parse.SqlException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.AggregateCall;
@@ -10,6 +9,7 @@ import io.cutline.plan.algebra.Lists;
 import io.cutline.plan.algebra.Terms;
 import io.cutline.sql.bind.Names.Field;
 import io.cutline.sql.catalog.Definitions;
+import io.cutline.sql.parse.SqlException;
 import io.cutline.sql.parse.Term;
 import java.util.BitSet;
 import java.util.List;
@@ -72,7 +72,9 @@ final class CallBinder {
     /** For a function that gives a set, it is the variable that will hold each of its values. */
     Expr value(Term.Call call) {
         Expr value = valueOrSet(call);
-        if (KEEP_AN_OID.contains(call.name()) && value.type().isArray() && operands.objectAmong(call.args()).isObject()) {
+        if (KEEP_AN_OID.contains(call.name())
+                && value.type().isArray()
+                && operands.objectAmong(call.args()).isObject()) {
             throw SqlException.unsupported(call.name() + " of an array of objects, such as a regtype[],", call.at());
         } else if (!(value instanceof Expr.Call function && function.op().returnsSet())) {
             return value;
@@ -113,7 +115,8 @@ final class CallBinder {
             ObjectType chosen = operands.objectOf(call.args().getFirst());
             return call.args().size() < 3
                     ? chosen
-                    : chosen.withPlacesOf(operands.objectAmong(List.of(call.args().getFirst(), call.args().getLast())));
+                    : chosen.withPlacesOf(operands.objectAmong(
+                            List.of(call.args().getFirst(), call.args().getLast())));
         } else if (call.withinGroup()) {
             return operands.objectOf(call.order().getFirst().term()).inArray();
         } else if (MOVE_ELEMENTS.contains(name)) {

@@ -164,7 +164,8 @@ final class QueryBinder {
                     "Cast the output of the non-recursive term.");
         } else if (!Lists.map(unified.objects(), ObjectType::firstPlace)
                 .equals(Lists.map(seed.objects(), ObjectType::firstPlace))) {
-            throw SqlException.unsupported("a recursion that mixes a vector, such as indkey, with other arrays", last.at());
+            throw SqlException.unsupported(
+                    "a recursion that mixes a vector, such as indkey, with other arrays", last.at());
         }
         return new Output(
                 workspace.recursion(table.id(), start, computed(step.rows(), typed.getLast()), distinct),

@@ -88,11 +88,13 @@ final class TermBinder {
     /** The term must have been bound. */
     ObjectType objectOf(Term term) {
         return switch (term) {
-            case Term.Cast cast when cast.type().startsWith("_") ->
-                ObjectType.named(cast.type()).withPlacesOf(placesOf(cast.operand()));
+            case Term.Cast cast
+            when cast.type().startsWith("_") -> ObjectType.named(cast.type()).withPlacesOf(placesOf(cast.operand()));
             case Term.Cast cast -> ObjectType.named(cast.type());
-            case Term.Infix joined when joined.symbol().equals("||") ->
-                ObjectType.common(Stream.of(joined.left(), joined.right()).map(this::placesOf)).orFromOne();
+            case Term.Infix joined
+            when joined.symbol().equals("||") ->
+                ObjectType.common(Stream.of(joined.left(), joined.right()).map(this::placesOf))
+                        .orFromOne();
             case Term.Name name -> scope.column(name).object();
             case Term.Parameter parameter when parameter.declared() == Declared.OID -> ObjectType.OID;
             case Term.Scalar scalar -> subquery(scalar.query()).objects().getFirst();
@@ -357,7 +359,9 @@ final class TermBinder {
     private Expr castToObject(Term.Cast cast) {
         Expr value = bind(cast.operand());
         ObjectType from = objectOf(cast.operand());
-        if (scope.aggregates() != null && from.kind() != objectOf(cast).kind() && value.type().isInteger()) {
+        if (scope.aggregates() != null
+                && from.kind() != objectOf(cast).kind()
+                && value.type().isInteger()) {
             value = scope.aggregates().castTo(objectOf(cast), value);
         }
         return binder.catalog().cast(new Field("", value, from), cast);

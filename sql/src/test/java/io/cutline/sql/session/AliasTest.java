@@ -1,28 +1,28 @@
 package io.cutline.sql.session;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Optional;
-import java.util.UUID;
-import io.cutline.core.ErrorCode;
-import io.cutline.core.CutlineException;
-import io.cutline.metadata.ReshapeChange;
-import io.cutline.metadata.Reshape.Progress;
-import io.cutline.metadata.Reshape.Stage;
-import io.cutline.metadata.Reshape;
-import io.cutline.metadata.IndexInfo;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cutline.core.CutlineException;
+import io.cutline.core.ErrorCode;
 import io.cutline.core.access.Caller;
 import io.cutline.core.access.Right;
 import io.cutline.core.access.Rights;
+import io.cutline.metadata.IndexInfo;
+import io.cutline.metadata.Reshape;
+import io.cutline.metadata.Reshape.Progress;
+import io.cutline.metadata.Reshape.Stage;
+import io.cutline.metadata.ReshapeChange;
 import io.cutline.sql.Prepared;
 import io.cutline.sql.Session;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An alias names the index that it named at the statement's cut. */
 class AliasTest {

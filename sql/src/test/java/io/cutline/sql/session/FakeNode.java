@@ -1,6 +1,5 @@
 package io.cutline.sql.session;
 
-import io.cutline.metadata.ReshapeChange;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.cpu.QueueDelay;
@@ -29,6 +28,7 @@ import io.cutline.metadata.IndexSettings;
 import io.cutline.metadata.MetadataView;
 import io.cutline.metadata.NamedCut;
 import io.cutline.metadata.OtherClocks;
+import io.cutline.metadata.ReshapeChange;
 import io.cutline.metadata.SavedViews;
 import io.cutline.metadata.ViewChange;
 import io.cutline.plan.algebra.Lists;
@@ -260,7 +260,9 @@ final class FakeNode implements MetadataView, Cuts, Engine, Transport, Scheduler
         whileAcquiring.run();
         Map<UUID, Cut.Numbers> numbers = new HashMap<>();
         cutId++;
-        agreed.indices().values().forEach(index -> numbers.put(index.uuid(), new Cut.Numbers(index.epoch(), new long[] {cutId})));
+        agreed.indices()
+                .values()
+                .forEach(index -> numbers.put(index.uuid(), new Cut.Numbers(index.epoch(), new long[] {cutId})));
         Cut cut = new Cut(
                 cutId,
                 numbers,
