@@ -387,6 +387,8 @@
               <cutline.home>${maven.multiModuleProjectDirectory}</cutline.home>
               <org.slf4j.simpleLogger.defaultLogLevel>warn</org.slf4j.simpleLogger.defaultLogLevel>
               <tests.hash_seed>1</tests.hash_seed>
+              <!-- Its own 10 s are too few for a wait on crowded cores. -->
+              <awaitility.defaultTimeout>PT1M</awaitility.defaultTimeout>
             </systemPropertyVariables>
           </configuration>
         </plugin>

@@ -3,6 +3,7 @@ package io.cutline.acceptance.clients;
 import static io.cutline.acceptance.Needs.needs;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutline.acceptance.Visibility;
 import io.cutline.harness.local.LocalCluster;
 import io.cutline.tools.client.RestClient;
 import java.io.BufferedReader;
@@ -89,10 +90,8 @@ class ConsoleTest {
                     {"n": %d, "maker": "m%d"}
                     """.formatted(n, n % 2));
         }
-        assertThat(rest.post("/_bulk?refresh=wait_for", bulk.toString())
-                        .require()
-                        .get("errors")
-                        .asBoolean())
+        assertThat(rest.post("/_bulk", bulk.toString()).require().get("errors").asBoolean())
                 .isFalse();
+        Visibility.awaitOf(rest, "parts,makers");
     }
 }

@@ -57,7 +57,8 @@ class OperatingTest {
         String parts = IntStream.range(0, 3000)
                 .mapToObj(n -> "{'index': {}}\n{'n': " + n + "}\n")
                 .collect(Collectors.joining());
-        put("/parts/_bulk?refresh=wait_for", parts);
+        put("/parts/_bulk", parts);
+        cluster.awaitVisible();
     }
 
     @Test

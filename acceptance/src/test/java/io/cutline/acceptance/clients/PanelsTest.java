@@ -73,7 +73,7 @@ class PanelsTest {
                 Connection commented = cluster.connect(1)) {
             set.createStatement()
                     .execute(
-                            "SET cutline.freshness = latest; SET cutline.cut_key = 'board'; SET cutline.cut_window = '4s'");
+                            "SET cutline.freshness = latest; SET cutline.cut_key = 'board'; SET cutline.cut_window = '15s'");
             assertThat(only(set, read)).isEqualTo(1);
             write("keyed", 2);
 
@@ -86,7 +86,11 @@ class PanelsTest {
                             .require()
                             .get("rows"))
                     .hasToString("[[2]]");
-            await().atMost(Duration.ofSeconds(20)).until(() -> only(set, read) == 2);
+
+            set.createStatement().execute("SET cutline.cut_key = 'brief'; SET cutline.cut_window = '2s'");
+            assertThat(only(set, read)).isEqualTo(2);
+            write("keyed", 3);
+            await().atMost(Duration.ofSeconds(20)).until(() -> only(set, read) == 3);
         }
     }
 

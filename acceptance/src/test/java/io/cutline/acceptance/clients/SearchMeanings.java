@@ -2,6 +2,7 @@ package io.cutline.acceptance.clients;
 
 import static io.cutline.acceptance.clients.SearchTwins.json;
 
+import io.cutline.acceptance.Visibility;
 import io.cutline.tools.client.RestClient;
 import java.util.ArrayList;
 import java.util.List;
@@ -198,6 +199,7 @@ record SearchMeanings(String name, String mappings, List<String> values, List<St
             rest.post("/" + twins.prefix() + "/_bulk?refresh=true", json(bulk.toString()))
                     .require();
         }
+        Visibility.awaitOf(ours, twins.prefix());
         return searches.stream()
                 .flatMap(search -> twins.compare("", search).stream())
                 .toList();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
+import io.cutline.acceptance.Visibility;
 import io.cutline.tools.client.Json;
 import io.cutline.tools.client.RestClient;
 import java.util.List;
@@ -41,6 +42,7 @@ record SearchTwins(RestClient ours, RestClient theirs, String prefix) {
                                 .findValues("error"))
                         .isEmpty();
             }
+            Visibility.awaitOf(ours, prefix + index);
         }
     }
 

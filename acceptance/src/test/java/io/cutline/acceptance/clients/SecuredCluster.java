@@ -1,6 +1,7 @@
 package io.cutline.acceptance.clients;
 
 import io.cutline.acceptance.OnePerClass;
+import io.cutline.acceptance.Visibility;
 import io.cutline.harness.local.LocalCluster;
 import io.cutline.tools.client.Login;
 import io.cutline.tools.client.RestClient.Response;
@@ -50,9 +51,14 @@ public final class SecuredCluster implements AutoCloseable {
         for (String index : List.of("sales", "payroll")) {
             send(admin, "PUT /" + index, "{'mappings': {'properties': {'" + index + "_note': {'type': 'keyword'}}}}")
                     .require();
-            send(admin, "PUT /" + index + "/_doc/1?refresh=wait_for", "{'" + index + "_note': '" + SECRET + "'}")
+            send(admin, "PUT /" + index + "/_doc/1", "{'" + index + "_note': '" + SECRET + "'}")
                     .require();
         }
+        awaitVisible();
+    }
+
+    void awaitVisible() {
+        Visibility.awaitBy(() -> send(admin, "POST /_refresh", ""));
     }
 
     static Program cutline(Map<String, String> environment, String... arguments) throws IOException {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cutline.acceptance.OnePerClass;
+import io.cutline.acceptance.Visibility;
 import io.cutline.harness.local.LocalCluster;
 
 /**
@@ -37,9 +38,9 @@ final class SharedCluster extends OnePerClass<LocalCluster> {
                     {"n": %d, "name": "part %d", "maker": "m%d", "price": %d.5, "added": "2024-01-01T00:00:00.250Z", "active": true}
                     """.formatted(n, n, n % 2, n));
         }
-        JsonNode reply =
-                cluster.rest(1).post("/_bulk?refresh=wait_for", bulk.toString()).require();
+        JsonNode reply = cluster.rest(1).post("/_bulk", bulk.toString()).require();
         assertThat(reply.get("errors").asBoolean()).isFalse();
+        Visibility.awaitOf(cluster.rest(1), "parts,makers");
         return cluster;
     }
 }

@@ -1,11 +1,11 @@
 package io.cutline.acceptance.clients;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.hash.Hashing;
+import io.cutline.acceptance.Visibility;
 import io.cutline.harness.local.LocalCluster;
 import io.cutline.tools.client.Json;
 import io.cutline.tools.client.RestClient;
@@ -13,7 +13,6 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -314,12 +313,7 @@ class WholeCopiesTest {
     }
 
     private static Map<String, Object> answers() {
-        await().atMost(Duration.ofMinutes(1))
-                .until(() -> rest.post("/_refresh", "")
-                                .require()
-                                .at("/_shards/failed")
-                                .asInt()
-                        == 0);
+        Visibility.awaitBy(() -> rest.post("/_refresh", ""));
         Map<String, Object> answers = new TreeMap<>();
         List<String> queries = new ArrayList<>(List.of("SELECT statement FROM cutline.views"));
         for (String index : indices()) {

@@ -3,6 +3,7 @@ package io.cutline.acceptance.clients;
 import static io.cutline.acceptance.clients.SearchTwins.json;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutline.acceptance.Visibility;
 import io.cutline.harness.local.LocalCluster;
 import io.cutline.tools.client.RestClient;
 import java.util.Collections;
@@ -54,10 +55,11 @@ class WideSearchesTest {
         try (LocalCluster cluster = LocalCluster.ofNodes(1).heap("512m").start()) {
             RestClient rest = withWideField("nested", cluster);
             rest.post(
-                            "/wide/_bulk?refresh",
+                            "/wide/_bulk",
                             json("{'index': {}}\n{'o': " + Collections.nCopies(10_000, "{}") + "}\n")
                                     .repeat(40))
                     .require();
+            Visibility.awaitOf(rest, "wide");
 
             for (String query : List.of(
                     "SELECT * FROM \\'wide.o\\' LIMIT 1",

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.cutline.acceptance.Visibility;
 import io.cutline.harness.local.LocalCluster;
 import io.cutline.tools.client.RestClient;
 import java.io.IOException;
@@ -64,7 +65,7 @@ class HungryTest {
             create("changing" + i, 1, 0, _ -> "");
         }
         cluster.awaitGreen();
-        cluster.rest(0).post("/_refresh", "").require();
+        Visibility.awaitBy(() -> cluster.rest(0).post("/_refresh", ""));
     }
 
     @AfterAll

@@ -1,5 +1,6 @@
 package io.cutline.acceptance.sql;
 
+import io.cutline.acceptance.Visibility;
 import io.cutline.tools.client.Json;
 import io.cutline.tools.client.RestClient;
 import java.util.ArrayList;
@@ -91,6 +92,6 @@ final class Indices {
                 throw new IllegalStateException("loading " + table.name() + " failed: " + response.body());
             }
         }
-        rest.post("/" + table.name() + "/_refresh", "").require();
+        Visibility.awaitOf(rest, table.name());
     }
 }

@@ -3,6 +3,7 @@ package io.cutline.acceptance.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.cutline.acceptance.Visibility;
 import java.sql.SQLException;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -74,9 +75,9 @@ final class RandomOrders implements AutoCloseable {
                 script.append("INSERT INTO sources VALUES ('%d', '%s');".formatted(id, order));
             }
         }
-        JsonNode reply =
-                twins.rest().post("/_bulk?refresh=wait_for", bulk.toString()).require();
+        JsonNode reply = twins.rest().post("/_bulk", bulk.toString()).require();
         assertThat(reply.findValues("error")).isEmpty();
+        Visibility.awaitOf(twins.rest(), "po");
         twins.postgres().execute(script + FLATTEN);
     }
 
