@@ -17,8 +17,9 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
+from lib.postgres import Postgres
 from lib.promise_lab import Http, Lab, Pg, PgError, enter, now, say, spawn
-from lib.shop_judge import Answer, faults_among
+from lib.shop_judge import Answer, faults_among, faults_in_postgres, load_versions
 from lib.shop_queries import fill, panel
 from lib.shop_writes import FIELDS, Shop, Writer, skewed
 from lib.verdict import end
@@ -36,6 +37,10 @@ parser.add_argument("--mode", default="on", help="of cutline.projections and cut
 parser.add_argument("--knobs", default="", help="seeds that turn the nodes' thresholds, one for each, with commas")
 parser.add_argument("--opts", default="", help="flags for the nodes' JVMs, as --opts='-D...'")
 parser.add_argument("--earlier", help="begins on this built checkout, for the fault `upgrade`")
+parser.add_argument(
+    "--windows", action="store_true", help="joins a few days of sales, which lie by time, to many stores"
+)
+parser.add_argument("--postgres", help="the folder of PostgreSQL's programs, which then judges in place of SQLite")
 parser.add_argument("--most-judged", type=int, default=6_000)
 args = parser.parse_args()
 
@@ -47,13 +52,13 @@ for node, seed in enumerate(filter(None, args.knobs.split(","))):
     lab.extra[node] = {"CUTLINE_JAVA_OPTS": f"{lab.opts} -Dtests.knob_seed={seed}"}
 latest_build, lab.product = lab.product, args.earlier or lab.product
 lab.found()
-shop = Shop(lab, args.sales, args.stores)
+shop = Shop(lab, args.sales, args.stores, args.windows)
 writers = {
     "sales": Writer(shop, "sales", 6, f"{args.seed}a"),
     "people": Writer(shop, "people", 2, f"{args.seed}b"),
     "stores": Writer(shop, "stores", 3, f"{args.seed}c", "stores_3"),
 }
-panels = [panel(lot) for _ in range(args.panels)]
+panels = [panel(lot, args.windows) for _ in range(args.panels)]
 answers: list[Answer] = []
 failures: list[tuple[float, float, int, str]] = []
 victims: list[tuple[float, float, int]] = []
@@ -105,7 +110,7 @@ def over_http(link: Http, dice: random.Random, text: str) -> Answer | str:
 def keep_asking(node: int) -> None:
     dice, link, session = random.Random(f"{args.seed}n{node}"), Http(lab, node), None
     while running:
-        began, text = now(), panels[skewed(dice, len(panels))] if dice.random() < 0.85 else panel(dice)
+        began, text = now(), panels[skewed(dice, len(panels))] if dice.random() < 0.85 else panel(dice, args.windows)
         if dice.random() < 0.7:
             outcome = over_http(link, dice, text)
         else:
@@ -122,7 +127,7 @@ def keep_asking(node: int) -> None:
             failures.append((began, now(), node, outcome))
             time.sleep(0.3)
         if dice.random() < 0.005:
-            panels[dice.randrange(len(panels))] = panel(dice)
+            panels[dice.randrange(len(panels))] = panel(dice, args.windows)
 
 
 def keep_following(table: str, path: str) -> None:
@@ -223,7 +228,8 @@ name_a_cut()
 time.sleep(args.calm / 2)
 for turn, name in enumerate(name for name in args.faults.split(",") if name != "none"):
     victim, began = (args.seed + turn) % args.nodes, now()
-    say(f"{name} on n{victim}, after {len(answers)} answers")
+    learners = sum(row["learner"] == "true" and row["node"] == f"n{victim}" for row in lab.table("shards"))
+    say(f"{name} on n{victim}, which learns {learners} shards, after {len(answers)} answers")
     FAULTS[name](victim)
     if lab.green() is None:
         failures.append((now(), now(), -1, f"not well after {name}: {lab.trouble}"))
@@ -251,9 +257,16 @@ for changes in shop.history.values():
     changes.sort(key=lambda change: change.seq)
 judged = sorted(lot.sample(answers, min(len(answers), args.most_judged)), key=lambda a: int(a.cut["id"]))
 cores = len(os.sched_getaffinity(0))
-shares = [judged[len(judged) * i // cores : len(judged) * (i + 1) // cores] for i in range(cores)]
+wrong, for_sqlite = list[str](), [answer for answer in judged if answer.how.endswith("feed") or not args.postgres]
+if args.postgres:
+    joins = [answer for answer in judged if not answer.how.endswith("feed")]
+    with Postgres(args.postgres) as postgres, concurrent.futures.ThreadPoolExecutor(cores) as judges:
+        load_versions(postgres, shop.history)
+        for faults in judges.map(lambda core: faults_in_postgres(postgres, joins[core::cores]), range(cores)):
+            wrong += faults
+shares = [for_sqlite[len(for_sqlite) * i // cores : len(for_sqlite) * (i + 1) // cores] for i in range(cores)]
 with concurrent.futures.ProcessPoolExecutor(cores, multiprocessing.get_context("fork")) as pool:
-    wrong = [fault for faults in pool.map(faults_among, [shop.history] * cores, shares) for fault in faults]
+    wrong += [fault for faults in pool.map(faults_among, [shop.history] * cores, shares) for fault in faults]
 failed = [
     f"at {t0:.1f}s on n{node}: {why}"
     for t0, t1, node, why in failures

@@ -1,14 +1,19 @@
-"""Replays the answers of join_check.py in SQLite, each over the writes that its cut holds."""
+"""Replays the answers of join_check.py in SQLite or PostgreSQL, each over the writes that its cut holds."""
 
 import collections
 import datetime
+import json
 import re
 import sqlite3
+from collections.abc import Iterable, Sequence
 from typing import Any, NamedTuple
 
+from lib.postgres import Postgres
+from lib.shop_queries import literal
 from lib.shop_writes import FIELDS, Change, Doc
 
 AFFINITY = {"long": "INTEGER", "integer": "INTEGER", "boolean": "INTEGER", "double": "REAL"}
+IN_POSTGRES = {"keyword": "text", "long": "bigint", "double": "float8", "date": "timestamptz"}
 History = dict[tuple[str, int, int], list[Change]]
 
 
@@ -101,17 +106,57 @@ class Replay:
             or len(self.editions) > self.db.execute("SELECT count(DISTINCT tbl) FROM sqlite_stat1").fetchone()[0]
         ):
             self.db.execute("ANALYZE")
-        replayed = self.db.execute(in_sqlite(answer.query), answer.params)
-        right, got = ([tuple(map(comparable, row)) for row in rows] for rows in (replayed, answer.rows))
-        extra, missing = (collections.Counter(a) - collections.Counter(b) for a, b in ((got, right), (right, got)))
-        if got == right or ("LIMIT" not in answer.query and not extra and not missing):
-            return None
-        return (
-            f"at {answer.seconds:.1f}s, {answer.how}: {answer.query} {answer.params} at {answer.cut}: {len(got)} rows"
-            f" for {len(right)}, extra {list(extra)[:3]}, missing {list(missing)[:3]}"
-        )
+        return difference(answer, self.db.execute(in_sqlite(answer.query), answer.params))
+
+
+def difference(answer: Answer, replayed: Iterable[Sequence[Any]]) -> str | None:
+    right, got = ([tuple(map(comparable, row)) for row in rows] for rows in (replayed, answer.rows))
+    extra, missing = (collections.Counter(a) - collections.Counter(b) for a, b in ((got, right), (right, got)))
+    if got == right or ("LIMIT" not in answer.query and not extra and not missing):
+        return None
+    return (
+        f"at {answer.seconds:.1f}s, {answer.how}: {answer.query} {answer.params} at {answer.cut}: {len(got)} rows"
+        f" for {len(right)}, extra {list(extra)[:3]}, missing {list(missing)[:3]}"
+    )
 
 
 def faults_among(history: History, answers: list[Answer]) -> list[str]:
     replay = Replay(history)
     return [fault for fault in map(replay.fault_of, answers) if fault]
+
+
+def load_versions(postgres: Postgres, history: History) -> None:
+    """Each version of a document, with the numbers of its shard between which a cut sees it."""
+    script = "CREATE FUNCTION match(text, text) RETURNS bool RETURN $2 = ANY (string_to_array($1, ' '));\n"
+    for table, fields in FIELDS.items():
+        versions = []
+        for (_, edition, shard), changes in (item for item in history.items() if item[0][0] == table):
+            ends: dict[str, int] = {}
+            for change in reversed(changes):
+                if change.after is not None:
+                    span = {"edition": edition, "shard": shard, "since": change.seq, "until": ends.get(change.id)}
+                    versions.append(json.dumps(change.after | span | {"_id": change.id}).replace("\\", "\\\\"))
+                ends[change.id] = change.seq
+        columns = ", ".join(f"{name} {IN_POSTGRES.get(kind, kind)}" for name, kind in fields.items())
+        script += "CREATE TEMP TABLE raw (doc json);\nCOPY raw FROM STDIN;\n" + "\n".join(versions) + "\n\\.\n"
+        script += f"CREATE TABLE all_{table} AS SELECT r.* FROM raw, json_to_record(doc)"
+        script += f" r(_id text, edition int, shard int, since bigint, until bigint, {columns});\nDROP TABLE raw;\n"
+    postgres.psql(f"\\set ON_ERROR_STOP on\n{script}CREATE INDEX ON all_sales (at); ANALYZE;")
+
+
+def faults_in_postgres(postgres: Postgres, answers: list[Answer]) -> list[str]:
+    """A query that fails there, as one may whose guard it tests last, is left unjudged, and counted aloud."""
+
+    def at_its_cut(answer: Answer) -> str:
+        tables = []
+        for name, numbers in answer.cut["seq_no"].items():
+            table, number = name.split("_")[0], f"(ARRAY{numbers})[shard + 1]"
+            seen = f"edition = {len(numbers)} AND since <= {number} AND (until <= {number}) IS NOT TRUE"
+            tables.append(f"{table} AS NOT MATERIALIZED (SELECT * FROM all_{table} WHERE {seen})")
+        query = re.sub(r"\$(\d+)", lambda hole: literal(answer.params[int(hole[1]) - 1]), answer.query)
+        return f"WITH {', '.join(tables)} {query}"
+
+    replayed = postgres.answers(["SET enable_nestloop = off", *map(at_its_cut, answers)])[1:]
+    print(f"PostgreSQL failed on {replayed.count(None)} of {len(answers)} queries", flush=True)
+    faults = (difference(answer, rows) for answer, rows in zip(answers, replayed, strict=True) if rows is not None)
+    return list(filter(None, faults))

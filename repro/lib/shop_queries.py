@@ -21,6 +21,7 @@ HOLES: dict[str, Callable[[random.Random], Any]] = {
     "word": lambda lot: lot.choice(WORDS),
     "state": lambda lot: lot.choice(STATES),
     "at": moment,
+    "lately": lambda lot: instant(TODAY - lot.choice([0, DAY, lot.randrange(6 * DAY), 3 * DAY - 1])),
     "cents": lambda lot: skewed(lot, 10**6) - 1,
     "pid": lambda lot: skewed(lot, 100),
     "code": lambda lot: f"ké{skewed(lot, 500)}",
@@ -38,6 +39,11 @@ OF_STORES = """s.zone = {zone}; s.zone = {zone} AND s.stars >= {stars}; s.zone =
 OF_SALES = """true; true; true; o.at >= {at}; o.at >= {at}; o.at > {at}; o.at < {at}; o.at BETWEEN {at} AND {at}; o.state = {state}
     ; o.state <> {state}; o.state = {state} AND o.at >= {at}; o.cents > {cents}; o.at IS NULL; match(o.note, {word}); o.pid = {pid}
     ; o.pid = {pid} AND o.at >= {at}; (o.at >= {at} OR o.state = {state}); o.qty <= 0"""
+OF_MANY_STORES = """true; true; s.live; NOT s.live; s.live IS NOT TRUE; s.zone <> {zone}; s.zone IS NOT NULL; s.stars >= 2
+    ; s.kind <> {kind}; s.live AND 12 / s.floors > 2; s.zone NOT IN ({zone}, {zone}) AND s.stars < 5"""
+OF_FEW_DAYS = """o.at >= {lately}; o.at > {lately}; o.at BETWEEN {lately} AND {lately}; o.at >= {lately} AND o.state = {state}
+    ; o.at >= {lately} AND o.cents > {cents}; o.at >= {lately} AND match(o.note, {word}); o.at >= {lately} AND o.qty % 2 = 0
+    ; o.at >= {lately} AND o.code <> {code}; o.at < '2025-11-30T00:00:00.000Z'"""
 OF_PEOPLE = "p.tier = {tier}; p.area = {area} AND p.tier <> {tier}; true"
 GROUPS = """s.kind; s.kind; s.zone; s.stars; s.live; s.code; s.code; s.title; s.staff; o.state; o.qty; o.code; o.pid
     ; date_trunc('day', o.at); date_trunc('month', o.at); s.stars >= 3; s.zone || s.kind; s.floors"""
@@ -59,7 +65,7 @@ KEYS = "o.code = s.code; " * 8 + "o.num = s.num; o.num = s.num; o.code = s.code 
 MANY_VALUES = re.compile(r"s\.(staff|title|_id)|\.num|o\.note|DISTINCT|\|\|")
 
 
-def panel(lot: random.Random) -> str:
+def panel(lot: random.Random, windows: bool = False) -> str:
     """A query whose rows are determined. Their order is too, if it has a LIMIT. Most are plain, and so suit sets of classes."""
     is_plain = lot.random() < 0.6
 
@@ -71,6 +77,8 @@ def panel(lot: random.Random) -> str:
         return f"{by} {lot.choice(['DESC NULLS FIRST', 'DESC NULLS LAST'] * 2 + ['NULLS LAST', 'NULLS FIRST'])}"
 
     key, stores, sales = some(KEYS), some(OF_STORES), some(OF_SALES)
+    if windows:
+        stores, sales = some(OF_MANY_STORES), some(OF_FEW_DAYS)
     sums, groups = some(SUMS, lot.choice([1, 2, 2, 4])), some(GROUPS, lot.choice([1, 1, 2]))
     if lot.random() < 0.4:
         sums = "count(*), sum(o.cents)"
@@ -125,6 +133,10 @@ def panel(lot: random.Random) -> str:
     )
 
 
+def literal(value: Any) -> str:
+    return "'" + value.replace("'", "''") + "'" if isinstance(value, str) else str(value)
+
+
 def fill(text: str, lot: random.Random, binds: bool) -> tuple[str, list[Any]]:
     """Fills the holes with parameters, or with literals."""
     values: list[Any] = []
@@ -133,7 +145,7 @@ def fill(text: str, lot: random.Random, binds: bool) -> tuple[str, list[Any]]:
         def __missing__(self, hole: str) -> str:
             value = HOLES[hole](lot)
             if not binds:
-                return "'" + value.replace("'", "''") + "'" if isinstance(value, str) else str(value)
+                return literal(value)
             values.append(value)
             return f"${len(values)}"
 

@@ -45,10 +45,10 @@ class Change(NamedTuple):
 class Shop:
     """An edition of a table is known by its number of shards, which a cut shows."""
 
-    def __init__(self, lab: Lab, sales: int, stores: int) -> None:
+    def __init__(self, lab: Lab, sales: int, stores: int, by_time: bool = False) -> None:
         self.lab, self.sizes = lab, {"sales": sales, "stores": stores, "people": max(10, stores // 4)}
         self.history: dict[tuple[str, int, int], list[Change]] = collections.defaultdict(list)
-        self.hottest, self.clock = 0, TODAY
+        self.hottest, self.clock, self.by_time = 0, TODAY, by_time
 
     def draw(self, table: str, lot: random.Random, number: int) -> Doc:
         """A twentieth of the values are missing. Keys repeat on both sides, and some match nothing."""
@@ -58,10 +58,11 @@ class Shop:
             self.clock += 50
             in_order = min(self.clock, TODAY - (self.sizes["sales"] - number) * 400 * DAY // self.sizes["sales"])
             at = lot.choice([in_order] * 8 + [in_order // DAY * DAY, TODAY + lot.randint(-500 * DAY, 9 * DAY)])
+            at = in_order if self.by_time else at
             cents = lot.choice([int(lot.lognormvariate(8, 2))] * 20 + [0, -lot.randrange(10**6)])
             doc = {"code": f"ké{key}", "num": key - 5, "pid": skewed(lot, self.sizes["people"] + 5), "note": words}
             doc |= {"state": lot.choice(STATES), "qty": lot.randint(-2, 9), "at": instant(at), "cents": cents}
-            if lot.random() < 0.0005:
+            if lot.random() < 0.0005 and not self.by_time:
                 doc |= {"cents": lot.choice([-1, 1]) * 2**45, "at": instant(lot.randint(-(2**41), 2**42))}
         elif table == "stores":
             key = number if lot.random() < 0.93 else lot.choice([skewed(lot, stores), *lot.sample(range(stores), 5)])

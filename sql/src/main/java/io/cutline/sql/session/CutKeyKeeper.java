@@ -1,5 +1,7 @@
 package io.cutline.sql.session;
 
+import com.google.common.base.Ticker;
+import com.google.common.cache.CacheBuilder;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Scheduler;
@@ -31,6 +33,9 @@ final class CutKeyKeeper {
 
     /** Leaves the cut within the default {@code max_staleness}. */
     private static final Duration LONGEST_LIFE = Duration.ofSeconds(28);
+
+    /** A key that has been idle for longer had a cut that is older than the default {@code max_staleness} allows a proposal to be. */
+    private static final Duration LAST_CUT_KEPT = Duration.ofMinutes(1);
 
     private static final Duration LOOK_EVERY = Duration.ofSeconds(1);
     private static final int MOST_KEYS = 100_000;
@@ -79,6 +84,10 @@ final class CutKeyKeeper {
     private final Scheduler scheduler;
     private final Supplier<List<String>> keepers;
     private final Map<Long, Window> windows = new HashMap<>();
+
+    /** By key. A node that wakes from a pause would propose an older one. */
+    private final Map<Long, Long> lastCuts;
+
     private Set<String> fellows = Set.of();
     private long fellowsSinceNanos;
 
@@ -86,6 +95,18 @@ final class CutKeyKeeper {
         this.transport = transport;
         this.scheduler = scheduler;
         this.keepers = keepers;
+        Ticker ticker = new Ticker() {
+            @Override
+            public long read() {
+                return scheduler.nanoTime();
+            }
+        };
+        lastCuts = CacheBuilder.newBuilder()
+                .ticker(ticker)
+                .expireAfterWrite(LAST_CUT_KEPT)
+                .maximumSize(MOST_KEYS)
+                .<Long, Long>build()
+                .asMap();
     }
 
     void start() {
@@ -123,6 +144,7 @@ final class CutKeyKeeper {
                 .filter(proposal -> now - proposal.answeredNanos() < 2 * PATIENCE.toNanos())
                 .map(Proposal::vote)
                 .filter(vote -> vote.windowMillis() <= keeperForMillis)
+                .filter(vote -> vote.cutId() >= lastCuts.getOrDefault(question.key(), 0L))
                 .filter(vote -> open.isEmpty()
                         || (open.get().overtimeAt(now) >= 0 && open.get().cutId() < vote.cutId()))
                 .map(vote -> new Window(
@@ -136,6 +158,7 @@ final class CutKeyKeeper {
                 throw ErrorCode.OVERLOADED.error("a cluster keeps at most ", MOST_KEYS, " cut keys at once");
             }
             windows.put(question.key(), window.get().usedAt(now));
+            lastCuts.put(question.key(), window.get().cutId());
         }
         return new Answer(window.map(each -> each.voteAt(now)), keeperForMillis, now);
     }

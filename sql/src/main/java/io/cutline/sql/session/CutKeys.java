@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -52,8 +53,12 @@ public final class CutKeys {
         new CutKeyKeeper(transport, scheduler, keepers).start();
     }
 
-    /** The id of the cut that this user's key stands for. */
-    CompletableFuture<Long> agree(String user, long ofUser, Duration window, long proposedId) {
+    /**
+     * The id of the cut that this user's key stands for.
+     *
+     * @param newestId of the cuts that would suit this statement, for a later try. Keepers take none that is older than the key's last
+     */
+    CompletableFuture<Long> agree(String user, long ofUser, Duration window, long proposedId, LongSupplier newestId) {
         WireLevel.require(WireLevel.of(Question.class), "a cut key");
         long key = Hashing.murmur3_128()
                 .newHasher()
@@ -64,13 +69,20 @@ public final class CutKeys {
         var attempt = new Attempt(
                 key,
                 new Vote(proposedId, window.toMillis(), 0),
+                newestId,
                 scheduler.nanoTime() + window.plus(GIVE_UP_AFTER).toNanos(),
                 new CompletableFuture<>());
         tryToAgree(attempt);
         return attempt.outcome();
     }
 
-    private record Attempt(long key, Vote own, long deadlineNanos, CompletableFuture<Long> outcome) {}
+    private record Attempt(
+            long key, Vote own, LongSupplier newestId, long deadlineNanos, CompletableFuture<Long> outcome) {
+        Attempt renewed() {
+            Vote newest = new Vote(Math.max(own.cutId(), newestId.getAsLong()), own.windowMillis(), 0);
+            return new Attempt(key, newest, newestId, deadlineNanos, outcome);
+        }
+    }
 
     private void tryToAgree(Attempt attempt) {
         Poll look = new Poll(new LinkedHashMap<>());
@@ -100,7 +112,7 @@ public final class CutKeys {
                     .completeExceptionally(ErrorCode.UNAVAILABLE.error(
                             "cutline.cut_key needs most of ", keepers.get(), " to agree on a cut, and they do not"));
         } else if (!attempt.outcome().isDone()) {
-            scheduler.schedule(RETRY_AFTER, () -> tryToAgree(attempt));
+            scheduler.schedule(RETRY_AFTER, () -> tryToAgree(attempt.renewed()));
         }
     }
 

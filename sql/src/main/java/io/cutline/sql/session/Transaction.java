@@ -307,7 +307,8 @@ final class Transaction {
                             host.caller().name(),
                             key,
                             settings.duration(Setting.CUT_WINDOW),
-                            proposed.cut().id()));
+                            proposed.cut().id(),
+                            () -> newestCutOf(wanted.indices())));
             CutLease lease = watch.await(host.cuts().recall(id));
             long ageMillis = lease.ageMillis();
             if (id < proposed.cut().id() && ageMillis > wanted.maxStaleness().toMillis()) {
@@ -321,6 +322,17 @@ final class Transaction {
             }
             return lease;
         }
+    }
+
+    private long newestCutOf(List<IndexInfo> indices) {
+        return indices.stream()
+                .mapToLong(index -> host.cuts()
+                        .standingOf(index)
+                        .newest()
+                        .map(Cuts.Age::cutId)
+                        .orElse(0L))
+                .min()
+                .orElse(0);
     }
 
     /** The id of the cut that it holds, or would read now. */

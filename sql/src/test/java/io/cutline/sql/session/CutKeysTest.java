@@ -49,7 +49,7 @@ class CutKeysTest {
 
         /** Each statement proposes a cut of its own. */
         CompletableFuture<Long> ask(String name, long key) {
-            return keys.get(name).agree("ana", key, WINDOW, ++newestCut);
+            return keys.get(name).agree("ana", key, WINDOW, ++newestCut, () -> newestCut);
         }
 
         long read(String name, long key) {
@@ -138,6 +138,21 @@ class CutKeysTest {
         world.simulation.run(Duration.ofMillis(100));
 
         assertThat(world.read("e", 1)).isEqualTo(2);
+    }
+
+    @Test
+    void aNodeThatWakesWithAnOldCutDoesNotTakeAKeyBack() {
+        World world = new World(1);
+        long old = ++world.newestCut;
+        long later = world.read("d", 1);
+        world.simulation.run(WINDOW.multipliedBy(2));
+        long newest = ++world.newestCut;
+
+        CompletableFuture<Long> woken = world.keys.get("e").agree("ana", 1, WINDOW, old, () -> newest);
+        world.simulation.run(Duration.ofSeconds(1));
+
+        assertThat(woken).isCompletedWithValue(newest);
+        assertThat(world.read("d", 1)).isEqualTo(newest).isGreaterThan(later);
     }
 
     @Test
