@@ -145,6 +145,7 @@ Every page, retry and second run reads the same numbers, the same indices and th
 - 273: [A cursor's second run listed a later catalog](273-second-run-reads-a-later-catalog.md)
 - 274: [A second run still listed later indices through `cutline.cuts`](274-second-run-reads-later-cuts.md)
 - 520: [One cut key read two cuts, or an old one](520-one-key-two-cuts.md)
+- 660: [A cut key went back to an older cut](660-a-key-goes-back.md)
 
 ## A node that may be behind asks before it describes or denies
 
