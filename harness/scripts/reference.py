@@ -140,7 +140,9 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("checkout", type=Path)
     parser.add_argument("seed", type=int)
-    parser.add_argument("parts", nargs="+", choices=["life", "costs", "standard", "explosion", "rides", "helpdesk", "bank"])
+    parser.add_argument(
+        "parts", nargs="+", choices=["life", "costs", "standard", "explosion", "rides", "helpdesk", "bank"]
+    )
     parser.add_argument("--node-cores", default="0-23")
     parser.add_argument("--generator-cores", default="24-31")
     parser.add_argument("--base-port", type=int, default=19000)
