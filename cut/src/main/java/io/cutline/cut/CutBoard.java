@@ -128,6 +128,13 @@ final class CutBoard implements Cuts {
         return Optional.empty();
     }
 
+    synchronized Optional<long[]> newestSeqNos(IndexInfo index) {
+        List<IndexInfo> only = List.of(index);
+        return newestCovering(only)
+                .filter(_ -> withLostWrites(only).isEmpty())
+                .map(newest -> newest.cut().seqNos(index));
+    }
+
     synchronized void add(DatedCut arrived) {
         // A relay that has just taken over has only old readings. But what was before an earlier cut was before this
         // one,

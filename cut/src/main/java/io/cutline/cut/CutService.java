@@ -283,6 +283,11 @@ public final class CutService implements Cuts {
         return board.standingOf(index);
     }
 
+    /** Those of the newest cut that has reached this node. It takes no lease, so they only say which writes some cut has. */
+    public Optional<long[]> newestSeqNos(IndexInfo index) {
+        return board.newestSeqNos(index);
+    }
+
     /**
      * True when queries see every write to these indices that has been acknowledged, on every node that is up. False after
      * a few seconds if cuts have stopped, or if one of those nodes has not confirmed it.

@@ -124,7 +124,8 @@ public final class Node implements AutoCloseable {
                 cuts.shards(),
                 cluster.shardStore(),
                 config.data().resolve("spill"),
-                cluster.snapshots().dataFolder()::makeRoom);
+                cluster.snapshots().dataFolder()::makeRoom,
+                cuts::newestSeqNos);
         writerShares = new WriterShares(
                 queryThread,
                 new CoreWatch(cluster.transport(), queryThread, cluster.catalog(), new CoreUse(cluster.cpu())),

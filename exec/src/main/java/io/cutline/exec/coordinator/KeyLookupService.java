@@ -73,11 +73,17 @@ final class KeyLookupService implements NumberSource {
     private final Transport transport;
     private final MetadataView catalog;
     private final Questions questions;
+    private final Function<IndexInfo, Optional<long[]>> newestCut;
 
-    KeyLookupService(Transport transport, MetadataView catalog, Questions questions) {
+    KeyLookupService(
+            Transport transport,
+            MetadataView catalog,
+            Questions questions,
+            Function<IndexInfo, Optional<long[]>> newestCut) {
         this.transport = transport;
         this.catalog = catalog;
         this.questions = questions;
+        this.newestCut = newestCut;
     }
 
     void serve(LocalShards shards, Numberings numberings, CpuScheduler cpu) {
@@ -186,6 +192,13 @@ final class KeyLookupService implements NumberSource {
                         (ChangesWanted asked, ClassChanges answer) -> answer.throughSeqNo() == asked.afterSeqNo()
                                 && asked.throughSeqNo() > asked.afterSeqNo())
                 .start(changes -> replicasOf(subject.origin().index(), changes.shard()));
+    }
+
+    @Override
+    public Optional<long[]> newestCut(Subject subject) {
+        return indexOf(subject.origin().index())
+                .filter(index -> index.epoch() == subject.history())
+                .flatMap(newestCut);
     }
 
     private <Q, R, T> CompletableFuture<Optional<RemoteWork.Answer<List<Optional<T>>>>> ask(

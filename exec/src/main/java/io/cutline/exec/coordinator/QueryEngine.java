@@ -19,6 +19,7 @@ import io.cutline.exec.exchange.Relay;
 import io.cutline.exec.spill.SpillFolder;
 import io.cutline.exec.task.Worker;
 import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.IndexInfo;
 import io.cutline.metadata.MetadataView;
 import io.cutline.metadata.Timings;
 import io.cutline.net.health.PeerHealth;
@@ -36,6 +37,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
@@ -45,6 +47,7 @@ public final class QueryEngine implements Engine, AutoCloseable {
      * This node's place in the cluster.
      *
      * @param makeDiskRoom gives up files that the node can spare, until so many bytes are free
+     * @param newestCut gives an index's sequence numbers in it, without waiting
      */
     public record Host(
             PeerHealth health,
@@ -53,8 +56,9 @@ public final class QueryEngine implements Engine, AutoCloseable {
             LocalShards shards,
             ShardStore store,
             Path spillFolder,
-            LongConsumer makeDiskRoom) {
-        /** For a node that has no files to spare. */
+            LongConsumer makeDiskRoom,
+            Function<IndexInfo, Optional<long[]>> newestCut) {
+        /** For a node that has no files to spare, and hears of cuts only from queries. */
         public Host(
                 PeerHealth health,
                 Scheduler scheduler,
@@ -62,7 +66,7 @@ public final class QueryEngine implements Engine, AutoCloseable {
                 LocalShards shards,
                 ShardStore store,
                 Path spillFolder) {
-            this(health, scheduler, catalog, shards, store, spillFolder, _ -> {});
+            this(health, scheduler, catalog, shards, store, spillFolder, _ -> {}, _ -> Optional.empty());
         }
 
         public Transport transport() {
@@ -133,7 +137,7 @@ public final class QueryEngine implements Engine, AutoCloseable {
         Relay relay = new Relay(
                 coordinator.exchanges(), worker::start, cpu.executor(Priority.NORMAL), accounts, settings.pageBytes());
         relay.serve();
-        KeyLookupService spellers = new KeyLookupService(host.transport(), host.catalog(), questions);
+        KeyLookupService spellers = new KeyLookupService(host.transport(), host.catalog(), questions, host.newestCut());
         spellers.serve(host.shards(), host.store().numberings(), cpu);
         host.store().joinIndices().learnFrom(spellers);
         new ReplicaWarmer(

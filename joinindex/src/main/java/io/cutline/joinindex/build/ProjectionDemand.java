@@ -258,9 +258,11 @@ final class ProjectionDemand {
 
     /** The first joins that lack it are not kept waiting, since there may be no more. */
     boolean isWorthAwaiting() {
-        if (veryLarge
+        if (large
                 && keeper.projection().isPresent()
-                && Stream.concat(Stream.of(learner), wanted.links().stream()).anyMatch(KeyTranslator::isCatchingUp)) {
+                && Stream.concat(Stream.of(learner), wanted.links().stream())
+                        .anyMatch(some -> (veryLarge && some.isCatchingUp())
+                                || some.follower().isCatchingUp())) {
             return true;
         }
         long lacked = workshop.tick() - sufficedAtTick;

@@ -32,9 +32,6 @@ public final class ClassFollower {
     /** The classes of so many writes take long to load, and have rows laid out by them. So their columns are not chosen by one set. */
     private static final long MANY_WRITES = 1_000_000;
 
-    /** After so many, the replicas are taken no longer to have the changes that the table lacks. */
-    private static final int MOST_FAILED_ROUNDS = 5;
-
     /** The first load of a large origin takes a minute, in which sets may have asked for more columns. And one may fail. */
     private static final int MOST_FIRST_LOADS = 3;
 
@@ -173,7 +170,17 @@ public final class ClassFollower {
             CpuScheduler.await(
                     patient ? polled : polled.copy().completeOnTimeout(null, nanosLeft, TimeUnit.NANOSECONDS));
         }
-        return poller.table().hasReached(set.baseSeqNos());
+        boolean reached = poller.table().hasReached(set.baseSeqNos());
+        if (!reached) {
+            poller.noteLate();
+        }
+        return reached;
+    }
+
+    /** Whether it has just declined a set only for changes that are on their way. To join by numbers instead would hold those up. */
+    public boolean isCatchingUp() {
+        TablePoller poller = current;
+        return poller != null && poller.isCatchingUp();
     }
 
     /** The first load may be another set's. */
@@ -185,7 +192,7 @@ public final class ClassFollower {
 
     private synchronized Optional<CompletableFuture<Void>> beginLoadFor(ClassSet set) {
         List<Column> needed = set.classes().columns();
-        if ((serves(current, set) && current.failedRounds() == 0) || (loading == null && !demand.fit(needed))) {
+        if ((serves(current, set) && !current.hasJustFailed()) || (loading == null && !demand.fit(needed))) {
             return Optional.empty();
         }
         if (loading != null) {
@@ -201,14 +208,19 @@ public final class ClassFollower {
     }
 
     /** About once a second. */
-    public synchronized void maintain() {
+    public void maintain() {
+        TablePoller poller = current;
+        if (poller != null) {
+            poller.maintain(host.source().newestCut(poller.table().subject()));
+        }
+        maintainChoice();
+    }
+
+    private synchronized void maintainChoice() {
         demand.advance();
         if (current != null && current.table().isBroken()) {
             current = null;
             noteFailure();
-        }
-        if (current != null) {
-            current.maintain();
         }
         if (!host.isLearningFirstKeys()) {
             loadIfDue();
@@ -229,7 +241,7 @@ public final class ClassFollower {
         boolean isGood = current != null
                 && columns.equals(currentColumns())
                 && current.table().subject().history() >= newest.history()
-                && current.failedRounds() < MOST_FAILED_ROUNDS;
+                && !current.isStuck();
         return isGood || !demand.isServedBy(columns) ? Optional.empty() : Optional.of(columns);
     }
 
@@ -264,7 +276,13 @@ public final class ClassFollower {
             noteFailure();
             return;
         }
-        current = new TablePoller(table.get(), host);
+        // One that has found its replicas again meanwhile stays, since rows are listed by it.
+        if (current == null
+                || current.hasJustFailed()
+                || current.table().isBroken()
+                || !current.table().subject().equals(table.get().subject())) {
+            current = new TablePoller(table.get(), host);
+        }
         ticksBetweenLoads = LEAST_TICKS_BETWEEN_LOADS;
         nextLoadTick = host.tick() + ticksBetweenLoads;
         if (newest != null && newest.history() == table.get().subject().history()) {

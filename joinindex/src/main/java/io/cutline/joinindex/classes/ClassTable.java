@@ -57,13 +57,17 @@ final class ClassTable implements KeyClasses {
 
     /** Whether it has each shard's writes through these. */
     boolean hasReached(long[] wanted) {
+        return writesLacking(wanted) == 0;
+    }
+
+    /** How many it lacks of the writes through these. */
+    long writesLacking(long[] wanted) {
         long[] reached = seqNos;
+        long lacking = 0;
         for (int shard = 0; shard < wanted.length; shard++) {
-            if (reached[shard] < wanted[shard]) {
-                return false;
-            }
+            lacking += Math.max(0, wanted[shard] - reached[shard]);
         }
-        return true;
+        return lacking;
     }
 
     boolean isBroken() {

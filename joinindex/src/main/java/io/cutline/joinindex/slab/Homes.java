@@ -32,6 +32,12 @@ public final class Homes {
     /** A scan that is disturbed looks again, so only so many changes are folded in at a time. */
     private static final int FOLDED_AT_ONCE = 1024;
 
+    /**
+     * Or else one in this many of those that wait. Each turn first waits for the scans under way, and each of those reads all that wait.
+     * So it then holds scans up for about as long as they do it, and they cannot starve it.
+     */
+    private static final int FOLDED_SHARE = 32;
+
     private static final int SAMPLED_NUMBERS = 1024;
     private static final Knob FEW_KEYS = new Knob("homes.few_keys", 1 << 14, 8);
     private static final double MOST_SHARE_APART = 1 / 3.0;
@@ -279,7 +285,8 @@ public final class Homes {
         boolean folds = classes != null && lagBehind(classes) != Long.MAX_VALUE;
         for (long end = folds ? classes.position() : 0; folds && listing.folded() < end; folds = listing != null) {
             checkpoint.run();
-            change(() -> fold(Math.min(end, listing.folded() + FOLDED_AT_ONCE)));
+            long turn = Math.max(FOLDED_AT_ONCE, (classes.position() - listing.folded()) / FOLDED_SHARE);
+            change(() -> fold(Math.min(end, listing.folded() + turn)));
         }
         if (!folds && listing != null) {
             change(() -> listing = null);

@@ -193,6 +193,21 @@ class ClassLayoutTest {
         }
     }
 
+    /** Each turn must wait for the scans under way, which take longer the further it lags. */
+    @Test
+    void aBurstIsFoldedInInFewTurns() {
+        RandomGenerator random = new SplittableRandom(1);
+        try (ModelledSlabs model = new ModelledSlabs(random, 20_000, 50, 8, 20_000)) {
+            IntStream.range(0, 500_000).forEach(change -> model.origin.set(change % 20_000, random.nextInt(50)));
+            AtomicInteger turns = new AtomicInteger();
+            model.follow(turns::incrementAndGet);
+
+            assertThat(turns).hasValueLessThan(130);
+            assertThat(model.slabs.homes().lagsBehind(model.order())).isFalse();
+            assertThat(model.check(random, () -> {})).isTrue();
+        }
+    }
+
     @Test
     void classesThatLieScatteredAreDeclinedAndAskForANewLayout() {
         RandomGenerator random = new SplittableRandom(1);

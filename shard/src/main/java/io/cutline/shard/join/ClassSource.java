@@ -37,6 +37,11 @@ public interface ClassSource {
     @Since(9)
     record ChangesWanted(int shard, long afterSeqNo, long throughSeqNo) {}
 
+    /** By shard, the last write in the newest cut of that history which this node has heard of. It asks nobody. */
+    default Optional<long[]> newestCut(Subject subject) {
+        return Optional.empty();
+    }
+
     default CompletableFuture<List<Optional<ClassPage>>> pages(Subject subject, List<PageWanted> wanted) {
         return CompletableFuture.completedFuture(Collections.nCopies(wanted.size(), Optional.empty()));
     }
