@@ -29,8 +29,11 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
 
 /** Lets workers learn what numbers spell and which classes keys are in: it asks the origins for this node's join indices, and answers for its shards. Thread-safe. */
 final class KeyLookupService implements NumberSource {
@@ -112,10 +115,20 @@ final class KeyLookupService implements NumberSource {
     /** The shards share a limit on their writes, since the answer has one connection with light queries. */
     private static Changes answer(ChangesQuestion question, LocalShards shards, Numberings numberings) {
         int mostWrites = Math.ceilDiv(FEW_NUMBERS.value(), Math.max(1, question.wanted.size()));
-        return new Changes(Lists.map(
-                question.wanted,
-                wanted -> shardOf(question.subject, wanted.shard(), shards)
-                        .flatMap(shard -> numberings.classChanges(shard, question.subject, wanted, mostWrites))));
+        var answers = new AtomicReferenceArray<Optional<ClassChanges>>(question.wanted.size());
+        IntConsumer answer = at -> answers.set(
+                at,
+                shardOf(question.subject, question.wanted.get(at).shard(), shards)
+                        .flatMap(shard ->
+                                numberings.classChanges(shard, question.subject, question.wanted.get(at), mostWrites)));
+        // In a burst each shard must first follow thousands of writes, and joins wait for all of them.
+        if (question.wanted.stream().anyMatch(wanted -> wanted.throughSeqNo() - wanted.afterSeqNo() > mostWrites)) {
+            CpuScheduler.forEach(answers.length(), answer);
+        } else {
+            IntStream.range(0, answers.length()).forEach(answer);
+        }
+        return new Changes(
+                IntStream.range(0, answers.length()).mapToObj(answers::get).toList());
     }
 
     private <Q, R> void serve(Rpc<Q, R> call, Function<Q, R> answer, Executor executor) {

@@ -201,6 +201,7 @@ class ClassJoinTest {
                 "cells.least_rows_of_section", 1,
                 "slab_counts.rows_per_small_slab", 16,
                 "slabs.few_worn_slots", 8,
+                "slabs.many_worn_slots", 0,
                 "indexed_join.many_members", 1);
         try (Tuning.Applied _ = Tuning.apply(Tuning.of(knobs, _ -> false))) {
             start(TestCluster.SETTINGS.with(KeyNumbering.ON), (_, store) -> store.joinIndices());

@@ -206,6 +206,14 @@ final class ProjectionMaintainer {
 
     /** Says whether there will be more for the next try. */
     private boolean findRoom(Step step) {
+        // Upkeep that only makes joins cheaper can wait, and must not take what they use.
+        boolean canWait = (step == Step.TIDY || step == Step.AID)
+                && projection().filter(kept -> !kept.isCrowded()).isPresent();
+        if (canWait
+                && projection().filter(kept -> kept.slabs().hasRetiredRuns()).isPresent()) {
+            rest(step, 1);
+            return true;
+        }
         if (wanted.refuseSums()) {
             projection().ifPresent(kept -> kept.slabs().dropSums());
             return true;
@@ -213,7 +221,7 @@ final class ProjectionMaintainer {
         if (evict.getAsBoolean()) {
             return true;
         }
-        boolean vacated = learner != null && workshop.cache().vacateOffHeap();
+        boolean vacated = learner != null && workshop.cache().vacateOffHeap(canWait ? bytesToCome() : Long.MAX_VALUE);
         rest(step, vacated ? TICKS_FOR_COLLECTOR : 0);
         return vacated;
     }

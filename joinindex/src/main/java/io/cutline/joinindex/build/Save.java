@@ -1,5 +1,6 @@
 package io.cutline.joinindex.build;
 
+import io.cutline.core.knob.Knob;
 import io.cutline.core.wire.Codec;
 import io.cutline.joinindex.slab.Blobs;
 import io.cutline.joinindex.slab.LearntNumbers;
@@ -31,9 +32,16 @@ import java.util.stream.Stream;
 import org.apache.lucene.store.DataOutput;
 import org.apache.lucene.util.IOSupplier;
 import org.apache.lucene.util.IOUtils;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One writing of an index's join indices to their folder. What has not changed since the last keeps its file. For one thread. */
 final class Save implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Save.class);
+
+    /** Tests lower it, to fill the disk. */
+    private static final Knob MOST_KILOBYTES = new Knob("save.most_kilobytes", Integer.MAX_VALUE, 1 << 20);
+
     static final String CONTENTS = "contents";
 
     /** A dictionary only grows, so of pieces of this many values only the last is written again. */
@@ -89,7 +97,9 @@ final class Save implements AutoCloseable {
                 .flatMap(demand -> Stream.concat(Stream.of(demand.learner), demand.wanted.links().stream()))
                 .distinct()
                 .toList();
-        requireRoom(learners);
+        if (!findRoom(learners) && !findRoomWithoutRows(learners)) {
+            throw new IOException("the disk has too little room even for their keys");
+        }
         List<SavedIndex.Join> joins = new ArrayList<>();
         for (ProjectionDemand demand : demands) {
             joins.add(write(demand, learners));
@@ -144,7 +154,7 @@ final class Save implements AutoCloseable {
     }
 
     /** Where there is no room for the new runs beside those that they replace, the last save is given up first. */
-    private void requireRoom(List<KeyTranslator> learners) throws IOException {
+    private boolean findRoom(List<KeyTranslator> learners) throws IOException {
         List<SlabImage> slabs =
                 images.stream().flatMap(image -> image.slabs().stream()).toList();
         long bytes = slabs.stream()
@@ -155,22 +165,44 @@ final class Save implements AutoCloseable {
                         ? learners.stream().mapToLong(Save::bytesOf).sum()
                         : 0);
         long needed = bytes + spareBytes(bytes);
-        if (folder.toFile().getUsableSpace() < needed) {
+        if (usableBytes() < needed) {
             Set<Content> current = slabs.stream().map(Save::contentOf).collect(Collectors.toSet());
             List<Path> replaced = earlier.keySet().stream()
                     .filter(content -> content.to() == RUN && !current.contains(content))
                     .map(content -> folder.resolve(earlier.get(content)))
                     .toList();
-            if (folder.toFile().getUsableSpace()
+            if (usableBytes()
                             + replaced.stream()
                                     .mapToLong(file -> file.toFile().length())
                                     .sum()
                     < needed) {
-                throw new IOException("the disk has too little room for " + (bytes >> 20) + " MB");
+                return false;
             }
             Files.deleteIfExists(folder.resolve(CONTENTS));
             IOUtils.deleteFilesIfExist(replaced);
         }
+        return true;
+    }
+
+    /** Keys are the smaller part, and spare a start the wait for its origins. Rows that were saved earlier are worth more, and stay. */
+    private boolean findRoomWithoutRows(List<KeyTranslator> learners) throws IOException {
+        if (images.isEmpty() || earlier.keySet().stream().anyMatch(content -> content.to() == RUN)) {
+            return false;
+        }
+        LOG.warn(
+                "The disk has too little room for the rows of the join indices in {}. A restart will copy them again",
+                folder);
+        closeImages();
+        return findRoom(learners);
+    }
+
+    private void closeImages() {
+        images.forEach(image -> image.slabs().forEach(SlabImage::close));
+        images.clear();
+    }
+
+    private long usableBytes() {
+        return Math.min(folder.toFile().getUsableSpace(), (long) MOST_KILOBYTES.value() << 10);
     }
 
     /** What should stay free beside saved files of this size. */
@@ -310,7 +342,7 @@ final class Save implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
-        images.forEach(image -> image.slabs().forEach(SlabImage::close));
+        closeImages();
         try (blobs) {
             if (!published) {
                 blobs.deleteWritten();

@@ -85,6 +85,10 @@ final class NativeMemory implements AutoCloseable {
         return bytes;
     }
 
+    boolean isFreed() {
+        return users.get() == 0;
+    }
+
     /** False if it has been freed. */
     boolean tryRetain() {
         return users.getAndUpdate(count -> count == 0 ? 0 : count + 1) > 0;

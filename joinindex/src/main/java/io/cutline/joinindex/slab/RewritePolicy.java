@@ -9,26 +9,29 @@ import io.cutline.core.knob.Knob;
  * @param worn how many of its slots are out of order
  */
 record RewritePolicy(Slab slab, SlabView view, int slots, int worn) {
-    /** A slab is worn once it could take in one write for this many rows. */
-    private static final int ROWS_PER_WRITE = 8;
+    /** A slab is worn once it could take in one write for this many rows, or for twice as many if the heap is short. */
+    private static final int ROWS_PER_WRITE = 4;
 
     private static final int FEW_WRITES = 256;
 
     /** Every scan passes over the tail, so beyond this many writes a slab allows only one for {@link #ROWS_PER_FURTHER_WRITE}. */
-    private static final int MANY_WRITES = 8192;
+    private static final int MANY_WRITES = 16_384;
 
     private static final int ROWS_PER_FURTHER_WRITE = 256;
 
     /** That holds only while merging takes no more than about a tenth of a core. */
     private static final int ROWS_MERGED_PER_ROUND = 1 << 18;
 
-    /** Its slots are sorted again once one in this many is out of order or, if it has not rested, one in a few. */
+    /**
+     * Its slots are sorted again once so many are out of order, or one in a few. Fewer cost a scan little, and a small origin that changes fast
+     * would have every row rewritten every few seconds.
+     */
+    private static final Knob MANY_WORN_SLOTS = new Knob("slabs.many_worn_slots", 2048, 0);
+
+    private static final int FEW_SLOTS_PER_WORN = 3;
+
+    /** Beside those, one in this many may be or, until it has rested, one in the next. */
     private static final int SLOTS_PER_WORN = 128;
-
-    private static final int FEW_SLOTS_PER_WORN = 4;
-
-    /** A burst that leaves so many, and one more in this many, slows every scan too much to wait for a rest. */
-    private static final int MANY_WORN_SLOTS = 2048;
 
     private static final int SLOTS_PER_WORN_IN_BURST = 64;
     private static final Knob FEW_WORN_SLOTS = new Knob("slabs.few_worn_slots", 64, 1);
@@ -61,11 +64,12 @@ record RewritePolicy(Slab slab, SlabView view, int slots, int worn) {
     boolean isDue(double roundsOfRest, Rewrite rewrite) {
         int rows = view.run.table().size();
         boolean rested = rewrite.urgent() || roundsOfRest * ROWS_MERGED_PER_ROUND >= rows;
-        int mostWrites = FEW_WRITES
-                + Math.min(rows / ROWS_PER_WRITE, rested ? MANY_WRITES + rows / ROWS_PER_FURTHER_WRITE : rows);
-        int mostWorn = rested
-                ? slots / SLOTS_PER_WORN
-                : Math.min(slots / FEW_SLOTS_PER_WORN, MANY_WORN_SLOTS + slots / SLOTS_PER_WORN_IN_BURST);
+        int rowsPerWrite = rewrite.urgent() ? 2 * ROWS_PER_WRITE : ROWS_PER_WRITE;
+        int mostWrites =
+                FEW_WRITES + Math.min(rows / rowsPerWrite, rested ? MANY_WRITES + rows / ROWS_PER_FURTHER_WRITE : rows);
+        int mostWorn = Math.min(
+                slots / FEW_SLOTS_PER_WORN,
+                MANY_WORN_SLOTS.value() + slots / (rested ? SLOTS_PER_WORN : SLOTS_PER_WORN_IN_BURST));
         return worn >= FEW_WORN_SLOTS.value() + mostWorn
                 || (hasCostRewrites(slab, 1) && isMendable(rewrite))
                 || (view.writes() >= mostWrites

@@ -12,7 +12,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
@@ -35,6 +37,9 @@ public final class Slabs implements AutoCloseable {
 
     /** Null unless it is wanted, and since rows or columns were last loaded. */
     private volatile HighestValues highest;
+
+    /** Of the runs that have been replaced, those that a scan or a save may still hold. */
+    private final Queue<NativeMemory> retired = new ConcurrentLinkedQueue<>();
 
     private volatile int round = 1;
     private volatile boolean closed;
@@ -358,8 +363,20 @@ public final class Slabs implements AutoCloseable {
             });
         } finally {
             Optional.ofNullable(fresh.equals(slabs.get(number)) ? old : fresh)
-                    .ifPresent(unused -> unused.run().release());
+                    .ifPresent(unused -> retire(unused.run()));
         }
+    }
+
+    private void retire(Run run) {
+        run.release();
+        retired.add(run.memory());
+        retired.removeIf(NativeMemory::isFreed);
+    }
+
+    /** Whether some memory will be freed as soon as the scans and saves under way have ended. */
+    public boolean hasRetiredRuns() {
+        retired.removeIf(NativeMemory::isFreed);
+        return !retired.isEmpty();
     }
 
     /** No scan begins and no write is followed meanwhile. Half a move cannot be undone, so a failure frees all the slabs. */

@@ -193,6 +193,22 @@ class ClassLayoutTest {
         }
     }
 
+    /** A sixtieth of the keys change each second, and nothing reads them. */
+    @Test
+    void aSmallOriginThatChangesFastHasItsSlabsRewrittenSeldom() {
+        RandomGenerator random = new SplittableRandom(1);
+        try (ModelledSlabs model = new ModelledSlabs(random, 12_000, 50, 8, 12_000)) {
+            int rewrites = 0;
+            for (int second = 0; second < 120; second++) {
+                random.ints(200, 0, 12_000).forEach(id -> model.origin.set(id, random.nextInt(50)));
+                model.slabs.endRound();
+                rewrites += model.tidy();
+            }
+
+            assertThat(rewrites / 8).as("rewrites of each slab").isBetween(1, 4);
+        }
+    }
+
     /** Each turn must wait for the scans under way, which take longer the further it lags. */
     @Test
     void aBurstIsFoldedInInFewTurns() {

@@ -11,7 +11,9 @@ import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.Op;
 import io.cutline.core.expr.value.Values;
 import io.cutline.core.knob.Tuning;
+import io.cutline.core.memory.ChildPool;
 import io.cutline.core.memory.MemoryAccount;
+import io.cutline.core.memory.MemoryUse;
 import io.cutline.shard.BloomFilter;
 import io.cutline.shard.ScanSpec;
 import io.cutline.shard.Scanner;
@@ -20,6 +22,7 @@ import io.cutline.shard.ShardReader;
 import io.cutline.shard.ShardStore;
 import io.cutline.shard.Write;
 import io.cutline.shard.join.IndexJoin;
+import io.cutline.shard.join.Morsels;
 import io.cutline.shard.join.PlainOrigin;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -299,6 +302,38 @@ class JoinIndexTest {
                 node.pass(1);
                 assertThat(node.answers(withoutSources)).isTrue();
             }
+        }
+    }
+
+    /** There is room for two runs and a half. Were it to look for more, it would drop columns and sums that joins use. */
+    @Test
+    void aRewriteWaitsForTheRoomThatASlowScanHolds() throws IOException {
+        ScanSpec narrow = new ScanSpec(OneShard.COLUMNS.subList(1, 3), Expr.TRUE, List.of(), List.of(0, 1));
+        try (JoinedShards node = new JoinedShards(root, 1 << 26)) {
+            node.put(0, 10_000, n -> "k" + n % JoinedShards.KEYS);
+            JoinCheck join = new JoinCheck(narrow, node.origin.draw(0, 1, IndexJoin.Match.PAIRS));
+            node.awaitAnswer(join);
+            node.pass(60);
+            ChildPool pool = node.pool.child(MemoryUse.PROJECTIONS);
+            long run = pool.usedBytes();
+            long ballast = pool.limitBytes() - 5 * run / 2;
+            pool.record(ballast);
+            List<ShardReader> readers = node.shards.stream()
+                    .map(shard -> Scans.open(shard, shard.maxSeqNo()))
+                    .toList();
+            try (Morsels _ = join.open(node.store, OneShard.INDEX, readers).orElseThrow()) {
+                readers.forEach(ShardReader::close);
+                for (int rewrite = 0; rewrite < 2; rewrite++) {
+                    node.put(0, 10_000, n -> "k" + n % JoinedShards.KEYS);
+                    node.pass(100);
+                }
+                assertThat(pool.refusals()).isPositive();
+                assertThat(node.store.joinIndices().states().getFirst().problem())
+                        .isEmpty();
+            } finally {
+                pool.release(ballast);
+            }
+            assertThat(node.answers(join)).isTrue();
         }
     }
 

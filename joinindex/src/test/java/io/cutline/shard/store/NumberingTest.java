@@ -14,6 +14,7 @@ import io.cutline.core.data.Vector;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.Op;
+import io.cutline.core.knob.Tuning;
 import io.cutline.core.memory.MemoryAccount;
 import io.cutline.shard.ScanSpec;
 import io.cutline.shard.Shard;
@@ -35,6 +36,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -178,6 +180,22 @@ class NumberingTest {
                 assertThat(fetchAll(newest).subList(0, 4))
                         .containsExactly(List.of("d0", 0L), List.of("d1", -1L), List.of("d3", -3L), List.of("d4", 4L));
             }
+        }
+    }
+
+    @Test
+    void afterALargeColumnIsLaidOutTheNodesOtherUpkeepHasATurn() throws IOException {
+        apply(200, i -> document("d" + i, "k" + i, i));
+        renumber(0);
+        try (Tuning.Applied _ = Tuning.apply(Tuning.of(Map.of("room.many_slots", 200), _ -> false));
+                ShardReader reader = Scans.open(copy.shard, copy.shard.maxSeqNo())) {
+            fetchAll(reader);
+            copy.pass(1);
+            long oneColumn = copy.numberings().bytes();
+            copy.pass(1);
+            assertThat(copy.numberings().bytes()).isEqualTo(oneColumn);
+            copy.pass(1);
+            assertThat(copy.numberings().bytes()).isGreaterThan(oneColumn + 200);
         }
     }
 

@@ -2,12 +2,14 @@ package io.cutline.shard.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutline.core.knob.Tuning;
 import io.cutline.shard.Shard;
 import io.cutline.shard.Write;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.apache.lucene.util.IOUtils;
@@ -132,6 +134,25 @@ class SavedJoinIndexTest {
                 node.awaitAnswer(node.everything());
                 Files.write(file, sound);
             }
+        }
+    }
+
+    @Test
+    void aDiskWithoutRoomForTheRowsKeepsTheKeysSoThatAStartNeedsNoOrigin() throws IOException {
+        try (Tuning.Applied _ = Tuning.apply(Tuning.of(Map.of("save.most_kilobytes", 1024), _ -> false));
+                JoinedShards node = new JoinedShards(root, 1 << 26)) {
+            node.put(0, 20 * ROWS, n -> "k" + n % 400);
+            node.awaitAnswer(node.everything());
+            node.pass(8);
+            assertThat(node.savedFiles()).isNotEmpty();
+            assertThat(node.store.joinIndices().states().getFirst().savedBytes())
+                    .isLessThan(node.store.offHeapBytes() / 4);
+            stop(node);
+            node.origin.setDown(true);
+
+            start(node);
+
+            assertThat(node.answers(node.everything())).isTrue();
         }
     }
 

@@ -79,6 +79,9 @@ public final class CachedColumn {
     private boolean released;
     private volatile boolean isOffHeap;
 
+    /** What it has moved off the heap since it was last evicted. */
+    private volatile long offHeapBytes;
+
     CachedColumn(ColumnCache cache, SharedField field, ColumnSource source) {
         this.cache = cache;
         this.field = field;
@@ -525,10 +528,12 @@ public final class CachedColumn {
     /** Moves a segment's arrays off the heap. A memtable's go on changing, and stay. */
     synchronized void moveOffHeap(OffHeapCache offHeapCache) {
         if (codes != null && source.isSealed() && !released && offHeapCache.hasRoomFor(chargedBytes)) {
+            long before = chargedBytes;
             codes = codes.offHeap(offHeapCache);
             isOffHeap = true;
             postings = postings instanceof SortedPostings sorted ? sorted.offHeap(offHeapCache) : postings;
             charge();
+            offHeapBytes += before - chargedBytes;
         }
     }
 
@@ -555,6 +560,7 @@ public final class CachedColumn {
     synchronized void evict() {
         avoidableRows.set(0);
         isOffHeap = false;
+        offHeapBytes = 0;
         codes = null;
         hashes = null;
         serials = null;
@@ -589,6 +595,10 @@ public final class CachedColumn {
 
     boolean isOffHeap() {
         return isOffHeap;
+    }
+
+    long offHeapBytes() {
+        return offHeapBytes;
     }
 
     SharedField field() {

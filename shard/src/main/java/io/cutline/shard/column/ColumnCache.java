@@ -283,18 +283,23 @@ public final class ColumnCache {
     }
 
     /**
-     * Drops the columns that are off the heap, if they take more than their guarantee, and moves none there for a while. A join index needs
-     * the room more, and has it once the collector has run. False if it dropped none.
+     * Drops about so many bytes of the columns that are off the heap, the least wanted first, if they take more than their guarantee. It
+     * moves none there for a while. A join index needs the room more, and has it once the collector has run. False if it dropped none.
      */
-    public boolean vacateOffHeap() {
+    public boolean vacateOffHeap(long bytes) {
         List<CachedColumn> outside =
-                columns.stream().filter(CachedColumn::isOffHeap).toList();
+                leastWantedFirst().stream().filter(CachedColumn::isOffHeap).toList();
         if (outside.isEmpty() || !offHeapCache.exceedsGuarantee()) {
             return false;
         }
         vacatedAtTick = tick();
         offHeapCache.giveWay(true);
-        outside.forEach(CachedColumn::evict);
+        long freed = 0;
+        for (var next = outside.iterator(); freed < bytes && next.hasNext(); ) {
+            CachedColumn column = next.next();
+            freed += column.offHeapBytes();
+            column.evict();
+        }
         return true;
     }
 
@@ -515,7 +520,10 @@ public final class ColumnCache {
     }
 
     private boolean mayEvict(CachedColumn column) {
-        return !areColumnsFew() && !(column.isMidScan() && columnBytes.get() <= inUseBytes);
+        // Beside a large join index the heap is often short, and a column that has left it would free next to none.
+        return !areColumnsFew()
+                && !(column.isMidScan() && columnBytes.get() <= inUseBytes)
+                && !(hasLargeJoinIndex && column.offHeapBytes() > column.bytes());
     }
 
     /** Frees what does a small cache least good for its size. */

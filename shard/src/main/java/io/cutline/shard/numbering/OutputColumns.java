@@ -78,7 +78,7 @@ final class OutputColumns {
         byColumn.values().stream()
                 .filter(holder ->
                         holder.reads.get() * SLOTS_PER_READ > reader.seen().slots())
-                .filter(_ -> !room.isCrowded())
+                .filter(_ -> !room.isCrowded() && room.mayLayOut(reader.seen().slots()))
                 .findAny()
                 .ifPresent(holder -> holder.layOut(reader));
     }
@@ -127,6 +127,7 @@ final class OutputColumns {
                 made = layout;
             } finally {
                 add(-workingBytes);
+                room.noteLaidOut(reader.seen().slots());
             }
             replace(made);
             if (room.isCrowded()) {

@@ -1,5 +1,6 @@
 package io.cutline.shard.numbering;
 
+import io.cutline.core.knob.Knob;
 import io.cutline.shard.column.ColumnCache;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -7,8 +8,15 @@ import java.util.concurrent.atomic.AtomicLong;
 final class Room {
     private static final int SHARE = 3;
 
+    /** To lay out a column of so many slots takes a good part of a second. */
+    private static final Knob MANY_SLOTS = new Knob("room.many_slots", 1 << 17, 1);
+
+    /** More than one, so that at least a whole second passes. */
+    private static final int TICKS_AFTER_LARGE_LAYOUT = 2;
+
     private final ColumnCache cache;
     private final AtomicLong usedBytes = new AtomicLong();
+    private volatile long nextLayoutTick;
 
     Room(ColumnCache cache) {
         this.cache = cache;
@@ -21,6 +29,20 @@ final class Room {
     /** In about seconds. */
     long tick() {
         return cache.tick();
+    }
+
+    /**
+     * The thread that lays out fetched columns also keeps the node's join indices up. A burst of writes makes all shards' columns due at
+     * once, so the large ones take turns with that.
+     */
+    boolean mayLayOut(int slots) {
+        return slots < MANY_SLOTS.value() || tick() >= nextLayoutTick;
+    }
+
+    void noteLaidOut(int slots) {
+        if (slots >= MANY_SLOTS.value()) {
+            nextLayoutTick = tick() + TICKS_AFTER_LARGE_LAYOUT;
+        }
     }
 
     long budgetBytes() {

@@ -59,6 +59,30 @@ class SharedPoolTest {
     }
 
     @Test
+    void onlyAsManyColumnsGiveUpTheirNativeMemoryAsAJoinIndexNeeds() throws IOException {
+        withHeapOf(3_000_000);
+        int rows = 100_000;
+        try (OneShard one = new OneShard(folder, limits)) {
+            for (int first = 0; first < rows; first += rows / 2) {
+                one.putScattered(first, first + rows / 2);
+                one.shard.commit();
+            }
+            one.rows(NUMBERS, rows - 1);
+            long most = queries.limitBytes() - pool.child(MemoryUse.SEGMENTS).usedBytes();
+            assertThat(queries.tryCharge(most)).isTrue();
+            ChildPool outside = pool.child(MemoryUse.OFF_HEAP_COLUMNS);
+            outside.record(outside.guaranteedBytes());
+
+            int columns = 0;
+            while (one.store.columns().vacateOffHeap(1)) {
+                columns++;
+            }
+
+            assertThat(columns).isEqualTo(2);
+        }
+    }
+
+    @Test
     void aMemtableIsFlushedEarlyWhenThePoolIsShortAndGivesAllBack() throws IOException {
         withHeapOf(60_000_000);
         ChildPool memtables = pool.child(MemoryUse.MEMTABLES);
