@@ -6,9 +6,10 @@ Found by a tester who had not written the reshape.
 
 **The cause.** A restored or adopted index begins at epoch 0, but its rows keep their terms. Its first reshape took epoch 1, as its origin's had.
 
-**The fix.** The hidden index's epoch is at least the seconds since 2020, as an era's number is, and above that of every index in the cluster. So its terms have 15 digits, which a double still holds exactly.
-To store the origin's epoch would need no clock, but snapshots that exist do not have it.
+**The first fix.** The hidden index's epoch is at least the seconds since 2020, as an era's number is, and above that of every index in the cluster. So its terms have 15 digits, which a double still holds exactly.
+That left a clock that is set back, once the origin is gone.
 
-**The test.** `ReshapeTest.aReshapeUsesNoTermThatAnAdoptedIndexHasBroughtAlong` fails without the fix.
+**The second needs no clock.** A snapshot, and the definition that a replica keeps, record the index's last epoch. A restored or adopted index inherits it, and passes it on.
+Snapshots of 09c368c4 lack it, but their epochs only count accepted losses, and a reshape's is at least 1,000. The clock stays, since it also gets past the terms of indices that are simply gone.
 
-**What is left.** If the origin is gone, and the clock has been set back to the second of its reshape, the terms can still meet.
+**The tests.** `ReshapeTest` runs with the clock counted as set back. `aReshapeUsesNoTermThatAnAdoptedIndexHasBroughtAlong` and `norOneThatARestoredIndexHas` failed without the second fix.

@@ -194,6 +194,16 @@ public record IndexInfo(
         return tenure.orElseGet(() -> new Tenure(uuid, 0, 0, epoch, Optional.empty()));
     }
 
+    /** See {@link Tenure#lastEpoch}. */
+    public int lastEpoch() {
+        return Math.max(epoch, tenureSoFar().lastEpoch());
+    }
+
+    /** For one whose rows keep the terms of another index, which had that {@link #lastEpoch}. Anything above 0 needs wire level 9. */
+    public IndexInfo withRowsOfEpoch(int last) {
+        return last <= lastEpoch() ? this : with(tenureSoFar().reaching(last));
+    }
+
     /** See {@link Tenure#line}. */
     public UUID line() {
         return tenure.isPresent() ? tenure.get().line() : uuid;

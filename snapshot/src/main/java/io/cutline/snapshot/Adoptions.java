@@ -74,6 +74,7 @@ public final class Adoptions {
                 request.name(),
                 plan.adoption().doubts());
         IndexInfo unplaced = new IndexInfo(request.name(), uuid, 0, false, plan.settings(), plan.mapping(), List.of())
+                .withRowsOfEpoch(plan.lastEpoch())
                 .restoredFrom(Restoring.byAdoption(request.source(), source, plan.adoption()));
         parts.node().admin().submitPlanned(now -> create(unplaced, now)).join();
         return unplaced;

@@ -55,7 +55,7 @@ public final class Restore {
             boolean withGlobalState,
             boolean isPartial) {}
 
-    private record Source(Restoring restoring, Manifest manifest) {}
+    private record Source(Restoring restoring, Manifest manifest, int lastEpoch) {}
 
     private final Parts parts;
     private final Request request;
@@ -79,7 +79,7 @@ public final class Restore {
                     repository.name(), snapshot.name().name(), manifest.owner(), manifest.sum(), Optional.empty());
             String renamed = request.rename().apply(name);
             IndexRules.checkName(renamed);
-            if (sources.put(renamed, new Source(restoring, archive.manifest(manifest))) != null) {
+            if (sources.put(renamed, new Source(restoring, archive.manifest(manifest), held.get(name).lastEpoch())) != null) {
                 throw ErrorCode.BAD_REQUEST.error("two indices would be restored as [", renamed, "]");
             }
         }
@@ -143,6 +143,7 @@ public final class Restore {
                             source.manifest().mapping(),
                             groups)
                     .withAliases(freeAliases(source.manifest(), before), 0)
+                    .withRowsOfEpoch(source.lastEpoch())
                     .restoredFrom(source.restoring());
             ClusterState without = plan.state;
             plan.add(new Command.CreateIndex(index));

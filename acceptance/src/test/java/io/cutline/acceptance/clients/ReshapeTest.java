@@ -1,5 +1,7 @@
 package io.cutline.acceptance.clients;
 
+import org.junit.jupiter.api.io.TempDir;
+import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -24,13 +26,18 @@ import org.junit.jupiter.api.Test;
 /** What clients see of {@code _reshape}. The fault check has it beside writes and faults. */
 class ReshapeTest {
     private static final Duration PATIENCE = Duration.ofMinutes(3);
+    private static final String ONE_SHARD = "\"settings\": {\"number_of_shards\": 1}";
 
     private static LocalCluster cluster;
     private static RestClient rest;
 
     @BeforeAll
-    static void start() {
-        cluster = LocalCluster.ofNodes(3).heap("768m").start();
+    static void start(@TempDir Path snapshots) {
+        cluster = LocalCluster.ofNodes(3)
+                .heap("768m")
+                .property("cutline.snapshot_root", snapshots.toString())
+                .property("tests.knob", "reshapes.heeds_clock=0")
+                .start();
         rest = cluster.rest(0);
     }
 
@@ -248,11 +255,7 @@ class ReshapeTest {
     void aReshapeUsesNoTermThatAnAdoptedIndexHasBroughtAlong() {
         rest.put("/first", "{}").require();
         rest.put("/first/_doc/1", "{}").require();
-        String same = "\"settings\": {\"number_of_shards\": 1}";
-        String uuid = reshape("first", "?wait_for_completion", same)
-                .require()
-                .get("uuid")
-                .asText();
+        String uuid = reshapeAboveEveryFirstEpoch("first");
         cluster.awaitGreen();
         rest.delete("/first").require();
         await().atMost(PATIENCE)
@@ -267,12 +270,44 @@ class ReshapeTest {
         JsonNode stale = rest.get("/second/_doc/1").require();
         rest.put("/second/_doc/1", "{\"n\": 2}").require();
 
-        reshape("second", "?wait_for_completion", same).require();
+        reshape("second", "?wait_for_completion", ONE_SHARD).require();
 
         String conditional = "/second/_doc/1?if_seq_no=%s&if_primary_term=%s"
                 .formatted(stale.get("_seq_no"), stale.get("_primary_term"));
         assertThat(rest.put(conditional, "{}").status()).isEqualTo(409);
+        assertThat(termOf("second")).isGreaterThan(stale.get("_primary_term").asLong());
         rest.delete("/second").require();
+    }
+
+    /** Through a snapshot of a restored index too, which has never been in its origin's epoch. */
+    @Test
+    void norOneThatARestoredIndexHas() {
+        rest.put("/_snapshot/terms", "{\"type\": \"fs\", \"settings\": {\"location\": \"terms\"}}").require();
+        rest.put("/saved", "{}").require();
+        rest.put("/saved/_doc/1", "{}").require();
+        reshapeAboveEveryFirstEpoch("saved");
+        long before = termOf("saved");
+        for (String snapshot : List.of("/_snapshot/terms/one", "/_snapshot/terms/two")) {
+            rest.put(snapshot + "?wait_for_completion=true", "{\"indices\": \"saved\"}").require();
+            rest.delete("/saved").require();
+            rest.post(snapshot + "/_restore?wait_for_completion=true", "{}").require();
+        }
+
+        reshape("saved", "?wait_for_completion", ONE_SHARD).require();
+
+        assertThat(termOf("saved")).isGreaterThan(before);
+        rest.delete("/saved").require();
+    }
+
+    /** With the clock set back, each takes 1,000 to 1,999 epochs. Gives the new index's uuid. */
+    private static String reshapeAboveEveryFirstEpoch(String index) {
+        reshape(index, "?wait_for_completion", ONE_SHARD).require();
+        rest.delete("/" + index + "/_reshape").require();
+        return reshape(index, "?wait_for_completion", ONE_SHARD).require().get("uuid").asText();
+    }
+
+    private static long termOf(String index) {
+        return rest.get("/" + index + "/_doc/1").require().get("_primary_term").asLong();
     }
 
     private static String one(Statement statement, String query) throws SQLException {

@@ -50,6 +50,7 @@ public final class KeptDefinition {
                 : state.current(kept.get())
                         .filter(now -> !now.name().equals(kept.get().name())
                                 || !now.settings().equals(kept.get().settings())
+                                || now.lastEpoch() != kept.get().lastEpoch()
                                 || now.lostWrites() != kept.get().lostWrites());
         index.ifPresent(this::write);
     }
@@ -69,7 +70,7 @@ public final class KeptDefinition {
                 0,
                 index.lostWrites(),
                 Optional.empty(),
-                Optional.empty());
+                Optional.empty()).withRowsOfEpoch(index.lastEpoch());
         try {
             if (!own.isEmpty()) {
                 CheckedFile.write(replica.resolve(FILE), IndexInfo.class, definition);

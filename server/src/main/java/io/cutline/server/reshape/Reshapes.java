@@ -1,5 +1,6 @@
 package io.cutline.server.reshape;
 
+import io.cutline.core.knob.Knob;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.cutline.cluster.ClusterNode;
 import io.cutline.cluster.meta.Command;
@@ -32,6 +33,9 @@ import org.slf4j.LoggerFactory;
 public final class Reshapes implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Reshapes.class);
     private static final Duration LOOK_EVERY = Duration.ofMillis(100);
+
+    /** At 0 the wall clock counts as set back, which must change no answer. */
+    private static final Knob HEEDS_CLOCK = new Knob("reshapes.heeds_clock", 1, 0);
 
     private final ClusterNode node;
     private final Cuts cuts;
@@ -110,15 +114,10 @@ public final class Reshapes implements AutoCloseable {
         return begin;
     }
 
-    /**
-     * An index that was restored or adopted begins at epoch 0, but its rows keep the terms of their origin, which may be gone or in another
-     * cluster. Only the clock can get past those.
-     */
+    /** Above every epoch whose terms a row of the cluster may have. The clock also gets past those of indices that are gone. */
     private static int unusedEpoch(ClusterState state) {
-        int byClock = new Era(0).next(Instant.now(), new SecureRandom()).number();
-        return state.indices().values().stream()
-                .mapToInt(index -> index.tenureSoFar().lastEpoch() + 1)
-                .reduce(byClock, Math::max);
+        int last = state.indices().values().stream().mapToInt(IndexInfo::lastEpoch).max().orElseThrow();
+        return new Era(last).next(HEEDS_CLOCK.value() == 0 ? Instant.EPOCH : Instant.now(), new SecureRandom()).number();
     }
 
     /** Gives a state that shows it. */

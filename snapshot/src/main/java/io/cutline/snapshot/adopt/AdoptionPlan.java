@@ -1,5 +1,6 @@
 package io.cutline.snapshot.adopt;
 
+import io.cutline.cluster.meta.Era;
 import io.cutline.cluster.data.PreparedReplica;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Mapping;
@@ -20,7 +21,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The index that some prepared replicas make: the best of each group. It has no doubts only if it is proved to lack no acknowledged write. */
-public record AdoptionPlan(IndexSettings settings, Mapping mapping, Adoption adoption) {
+public record AdoptionPlan(IndexSettings settings, Mapping mapping, int lastEpoch, Adoption adoption) {
     private static final int MOST_REASONS = 12;
 
     /** Among sound replicas this is Raft's own order, so the best of a majority has every committed write. */
@@ -74,7 +75,16 @@ public record AdoptionPlan(IndexSettings settings, Mapping mapping, Adoption ado
             doubts.add("the index was known to have lost writes");
         }
         Mapping mapping = mappingOf(chosen, doubts);
-        return new AdoptionPlan(settings, mapping, new Adoption(parts, abridge(doubts)));
+        return new AdoptionPlan(settings, mapping, lastEpochOf(copies, definitions), new Adoption(parts, abridge(doubts)));
+    }
+
+    /** Each log's term shows its own epoch, even where no definition is left. */
+    private static int lastEpochOf(List<Copy> copies, List<IndexInfo> definitions) {
+        return IntStream.concat(
+                        definitions.stream().mapToInt(IndexInfo::lastEpoch),
+                        copies.stream().mapToInt(copy -> Era.of(copy.replica().logged().lineage().last().term()).number()))
+                .max()
+                .orElseThrow();
     }
 
     /** The first few, since an index can have thousands of groups. */

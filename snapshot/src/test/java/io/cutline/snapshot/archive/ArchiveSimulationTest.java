@@ -44,7 +44,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ArchiveSimulationTest {
     private static final UUID INDEX = new UUID(1, 1);
     private static final Begun BEGUN =
-            new Begun(INDEX, "n0", 0, 1, List.of(new Begun.Index("orders", INDEX, new long[1])), false, "");
+            new Begun(INDEX, "n0", 0, 1, List.of(new Begun.Index("orders", INDEX, new long[1], 0)), false, "");
     private static final int NODES = 4;
     private static final int JOBS = 6;
 
