@@ -244,6 +244,15 @@ public enum ErrorCode {
         return sqlState.startsWith("21") || sqlState.startsWith("22");
     }
 
+    /** Also what an expression raises for a value that is too large or not supported, or for the name of no object. */
+    public boolean mayComeOfAValue() {
+        return isAboutValues()
+                || this == UNSUPPORTED
+                || this == TOO_LARGE
+                || this == INDEX_NOT_FOUND
+                || this == UNDEFINED_SETTING;
+    }
+
     public int httpStatus() {
         return httpStatus;
     }

@@ -281,6 +281,21 @@ class GuardedSubqueriesTest {
                 many + " AND (id, n + 1) NOT IN (SELECT id, nullif(v, 2) FROM u)");
     }
 
+    /** No row of the join reaches the subquery, so it is skipped, and the filter below the join meets a value that it never gives. */
+    @Test
+    void noErrorComesOfASubqueryThatWasSkipped(Twins twins) throws SQLException {
+        twins.load(Fixture.tables(twins.postgres(), TABLES), Layout.ORDINARY);
+        List<Query> queries = Stream.of(
+                        "t.id::text ~ coalesce(%s, '(')",
+                        "t.id < coalesce(%s, 'x')::int",
+                        "t.id::text <> repeat('x', coalesce(%s::int, 2000000000) + t.id::int)",
+                        "t.id::oid <> coalesce('t' || left(%s, 0), 'absent' || t.id)::regclass::oid")
+                .map(condition -> condition.formatted("(SELECT max(10 / (abs(id) + 1))::text FROM u)"))
+                .map(condition -> Query.of("SELECT t.id FROM t JOIN u ON u.id = t.id + 1000 WHERE t.id > -9 AND " + condition))
+                .toList();
+        new Report("skipped subqueries", twins.compare(queries)).expect(Verdict.SAME_ROWS, queries.size());
+    }
+
     private static String chain(int length, IntFunction<String> condition) {
         return IntStream.range(0, length).mapToObj(condition).collect(Collectors.joining(" AND "));
     }

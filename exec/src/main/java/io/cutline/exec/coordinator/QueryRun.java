@@ -233,7 +233,7 @@ final class QueryRun implements Execution, OutputBuffer.Owner, IdleHolder {
 
     @Override
     public boolean mayRunAgainAfter(CutlineException failure) {
-        return query.holdsBack() && failure.code().isAboutValues();
+        return query.holdsBack() && failure.code().mayComeOfAValue();
     }
 
     @Override

@@ -129,7 +129,7 @@ public final class ApplyOperator implements Sink {
             tried.table().replay(context, results);
             return true;
         } catch (CutlineException e) {
-            if (!e.code().isAboutValues()) {
+            if (!e.code().mayComeOfAValue()) {
                 throw e;
             }
             return false;

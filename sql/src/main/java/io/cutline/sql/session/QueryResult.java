@@ -230,7 +230,7 @@ final class QueryResult implements Result {
                 return run.execution().next();
             } catch (CutlineException e) {
                 boolean mayRunAgain = !answering
-                        || (sent.isPresent() && !givenBack && e.code().isAboutValues());
+                        || (sent.isPresent() && !givenBack && e.code().mayComeOfAValue());
                 run = (mayRunAgain ? runAfter(e) : Optional.<Run>empty()).orElseThrow(() -> reported(e));
                 watch.onCancel(run::cancel);
                 if (answering) {
@@ -249,7 +249,7 @@ final class QueryResult implements Result {
     }
 
     private Optional<Run> runAfter(CutlineException failure) {
-        if (failure.code().isAboutValues()) {
+        if (failure.code().mayComeOfAValue()) {
             firstFailure = Optional.of(failure);
             // A subquery that is joined is computed for more rows than reach it.
             return run.again();
