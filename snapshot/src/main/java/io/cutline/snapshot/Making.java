@@ -72,7 +72,8 @@ public final class Making {
                     startMillis,
                     cut.id(),
                     moment.indices().stream()
-                            .map(index -> new Begun.Index(index.name(), index.uuid(), cut.seqNos(index), index.lastEpoch()))
+                            .map(index ->
+                                    new Begun.Index(index.name(), index.uuid(), cut.seqNos(index), index.lastEpoch()))
                             .toList(),
                     request.withGlobalState(),
                     request.metadata());

@@ -79,7 +79,13 @@ public final class Restore {
                     repository.name(), snapshot.name().name(), manifest.owner(), manifest.sum(), Optional.empty());
             String renamed = request.rename().apply(name);
             IndexRules.checkName(renamed);
-            if (sources.put(renamed, new Source(restoring, archive.manifest(manifest), held.get(name).lastEpoch())) != null) {
+            if (sources.put(
+                            renamed,
+                            new Source(
+                                    restoring,
+                                    archive.manifest(manifest),
+                                    held.get(name).lastEpoch()))
+                    != null) {
                 throw ErrorCode.BAD_REQUEST.error("two indices would be restored as [", renamed, "]");
             }
         }

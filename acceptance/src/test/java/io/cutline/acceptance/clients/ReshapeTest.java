@@ -1,7 +1,5 @@
 package io.cutline.acceptance.clients;
 
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -9,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.cutline.harness.local.LocalCluster;
 import io.cutline.tools.client.Json;
 import io.cutline.tools.client.RestClient;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -22,6 +21,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** What clients see of {@code _reshape}. The fault check has it beside writes and faults. */
 class ReshapeTest {
@@ -282,13 +282,15 @@ class ReshapeTest {
     /** Through a snapshot of a restored index too, which has never been in its origin's epoch. */
     @Test
     void norOneThatARestoredIndexHas() {
-        rest.put("/_snapshot/terms", "{\"type\": \"fs\", \"settings\": {\"location\": \"terms\"}}").require();
+        rest.put("/_snapshot/terms", "{\"type\": \"fs\", \"settings\": {\"location\": \"terms\"}}")
+                .require();
         rest.put("/saved", "{}").require();
         rest.put("/saved/_doc/1", "{}").require();
         reshapeAboveEveryFirstEpoch("saved");
         long before = termOf("saved");
         for (String snapshot : List.of("/_snapshot/terms/one", "/_snapshot/terms/two")) {
-            rest.put(snapshot + "?wait_for_completion=true", "{\"indices\": \"saved\"}").require();
+            rest.put(snapshot + "?wait_for_completion=true", "{\"indices\": \"saved\"}")
+                    .require();
             rest.delete("/saved").require();
             rest.post(snapshot + "/_restore?wait_for_completion=true", "{}").require();
         }
@@ -303,7 +305,10 @@ class ReshapeTest {
     private static String reshapeAboveEveryFirstEpoch(String index) {
         reshape(index, "?wait_for_completion", ONE_SHARD).require();
         rest.delete("/" + index + "/_reshape").require();
-        return reshape(index, "?wait_for_completion", ONE_SHARD).require().get("uuid").asText();
+        return reshape(index, "?wait_for_completion", ONE_SHARD)
+                .require()
+                .get("uuid")
+                .asText();
     }
 
     private static long termOf(String index) {

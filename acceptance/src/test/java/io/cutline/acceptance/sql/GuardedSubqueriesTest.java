@@ -291,7 +291,8 @@ class GuardedSubqueriesTest {
                         "t.id::text <> repeat('x', coalesce(%s::int, 2000000000) + t.id::int)",
                         "t.id::oid <> coalesce('t' || left(%s, 0), 'absent' || t.id)::regclass::oid")
                 .map(condition -> condition.formatted("(SELECT max(10 / (abs(id) + 1))::text FROM u)"))
-                .map(condition -> Query.of("SELECT t.id FROM t JOIN u ON u.id = t.id + 1000 WHERE t.id > -9 AND " + condition))
+                .map(condition ->
+                        Query.of("SELECT t.id FROM t JOIN u ON u.id = t.id + 1000 WHERE t.id > -9 AND " + condition))
                 .toList();
         new Report("skipped subqueries", twins.compare(queries)).expect(Verdict.SAME_ROWS, queries.size());
     }

@@ -59,18 +59,19 @@ public final class KeptDefinition {
         List<GroupInfo> own =
                 index.groups().stream().filter(each -> each.id().equals(group)).toList();
         IndexInfo definition = new IndexInfo(
-                index.name(),
-                index.uuid(),
-                index.epoch(),
-                true,
-                index.settings(),
-                index.mapping(),
-                own,
-                Map.of(),
-                0,
-                index.lostWrites(),
-                Optional.empty(),
-                Optional.empty()).withRowsOfEpoch(index.lastEpoch());
+                        index.name(),
+                        index.uuid(),
+                        index.epoch(),
+                        true,
+                        index.settings(),
+                        index.mapping(),
+                        own,
+                        Map.of(),
+                        0,
+                        index.lostWrites(),
+                        Optional.empty(),
+                        Optional.empty())
+                .withRowsOfEpoch(index.lastEpoch());
         try {
             if (!own.isEmpty()) {
                 CheckedFile.write(replica.resolve(FILE), IndexInfo.class, definition);

@@ -1,6 +1,5 @@
 package io.cutline.server.reshape;
 
-import io.cutline.core.knob.Knob;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.cutline.cluster.ClusterNode;
 import io.cutline.cluster.meta.Command;
@@ -9,6 +8,7 @@ import io.cutline.cluster.meta.IndexRules;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Mapping;
+import io.cutline.core.knob.Knob;
 import io.cutline.core.wire.WireLevel;
 import io.cutline.cut.Cuts;
 import io.cutline.metadata.ClusterState;
@@ -116,8 +116,13 @@ public final class Reshapes implements AutoCloseable {
 
     /** Above every epoch whose terms a row of the cluster may have. The clock also gets past those of indices that are gone. */
     private static int unusedEpoch(ClusterState state) {
-        int last = state.indices().values().stream().mapToInt(IndexInfo::lastEpoch).max().orElseThrow();
-        return new Era(last).next(HEEDS_CLOCK.value() == 0 ? Instant.EPOCH : Instant.now(), new SecureRandom()).number();
+        int last = state.indices().values().stream()
+                .mapToInt(IndexInfo::lastEpoch)
+                .max()
+                .orElseThrow();
+        return new Era(last)
+                .next(HEEDS_CLOCK.value() == 0 ? Instant.EPOCH : Instant.now(), new SecureRandom())
+                .number();
     }
 
     /** Gives a state that shows it. */

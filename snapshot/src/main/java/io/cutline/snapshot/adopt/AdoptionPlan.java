@@ -1,7 +1,7 @@
 package io.cutline.snapshot.adopt;
 
-import io.cutline.cluster.meta.Era;
 import io.cutline.cluster.data.PreparedReplica;
+import io.cutline.cluster.meta.Era;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Mapping;
 import io.cutline.metadata.Adoption;
@@ -75,14 +75,21 @@ public record AdoptionPlan(IndexSettings settings, Mapping mapping, int lastEpoc
             doubts.add("the index was known to have lost writes");
         }
         Mapping mapping = mappingOf(chosen, doubts);
-        return new AdoptionPlan(settings, mapping, lastEpochOf(copies, definitions), new Adoption(parts, abridge(doubts)));
+        return new AdoptionPlan(
+                settings, mapping, lastEpochOf(copies, definitions), new Adoption(parts, abridge(doubts)));
     }
 
     /** Each log's term shows its own epoch, even where no definition is left. */
     private static int lastEpochOf(List<Copy> copies, List<IndexInfo> definitions) {
         return IntStream.concat(
                         definitions.stream().mapToInt(IndexInfo::lastEpoch),
-                        copies.stream().mapToInt(copy -> Era.of(copy.replica().logged().lineage().last().term()).number()))
+                        copies.stream()
+                                .mapToInt(copy -> Era.of(copy.replica()
+                                                .logged()
+                                                .lineage()
+                                                .last()
+                                                .term())
+                                        .number()))
                 .max()
                 .orElseThrow();
     }

@@ -1,7 +1,7 @@
 package io.cutline.snapshot.archive;
 
-import io.cutline.core.wire.Since;
 import io.cutline.core.wire.Added;
+import io.cutline.core.wire.Since;
 import java.util.List;
 import java.util.UUID;
 
@@ -23,7 +23,11 @@ public record Begun(
      * @param seqNos the cut's, for each shard
      * @param lastEpoch no row has a term of a later one. It is 0 from before any index could be reshaped
      */
-    public record Index(String name, UUID uuid, long[] seqNos, @Since(9) @Added(tag = 1, skippable = true) int lastEpoch) {}
+    public record Index(
+            String name,
+            UUID uuid,
+            long[] seqNos,
+            @Since(9) @Added(tag = 1, skippable = true) int lastEpoch) {}
 
     public int shards() {
         return indices.stream().mapToInt(index -> index.seqNos().length).sum();
