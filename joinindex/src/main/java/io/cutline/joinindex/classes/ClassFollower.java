@@ -16,10 +16,12 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,6 +39,9 @@ public final class ClassFollower {
 
     private static final int LEAST_TICKS_BETWEEN_LOADS = 2;
     private static final int MOST_TICKS_BETWEEN_LOADS = 120;
+
+    /** A table that has been replaced is kept until no layout has used it for so long. */
+    private static final int TICKS_OF_REPLACED = 10;
 
     /** What it needs of its node. */
     public interface Host {
@@ -63,6 +68,11 @@ public final class ClassFollower {
 
     /** Null until a table has been loaded. */
     private volatile TablePoller current;
+
+    /** The one before, by which rows are listed until they are by the current. Null unless joins have just used it. */
+    private volatile TablePoller replaced;
+
+    private volatile long replacedUsedAtTick;
 
     /** The latest that has been heard of since the last load began, if any has. A load needs recent sequence numbers. */
     private ClassDemand.Point newest;
@@ -116,10 +126,16 @@ public final class ClassFollower {
         asked.shapes().forEach(demand::add);
         ClassDemand.Point point = asked.newest();
         newest = newest == null ? point : newest.later(point);
-        if (current != null && current.table().subject().history() == point.history()) {
-            current.noteCut(point.cutSeqNos());
-        } else if (current == null && point.writes() < MANY_WRITES) {
+        noteCut(replaced, point);
+        noteCut(current, point);
+        if (current == null && point.writes() < MANY_WRITES) {
             loadIfDue();
+        }
+    }
+
+    private static void noteCut(TablePoller poller, ClassDemand.Point point) {
+        if (poller != null && poller.table().subject().history() == point.history()) {
+            poller.noteCut(point.cutSeqNos());
         }
     }
 
@@ -142,7 +158,15 @@ public final class ClassFollower {
         if (patient) {
             loadFor(set);
         }
-        TablePoller poller = current;
+        TablePoller older = replaced;
+        Optional<ClassChoice> choice = choose(current, set, patient);
+        return choose(older, set, false)
+                .<ClassChoice>map(
+                        byOlder -> new ChoiceInTransition(byOlder, choice, () -> replacedUsedAtTick = host.tick()))
+                .or(() -> choice);
+    }
+
+    private static Optional<ClassChoice> choose(TablePoller poller, ClassSet set, boolean patient) {
         if (!serves(poller, set)) {
             return Optional.empty();
         }
@@ -209,10 +233,9 @@ public final class ClassFollower {
 
     /** About once a second. */
     public void maintain() {
-        TablePoller poller = current;
-        if (poller != null) {
-            poller.maintain(host.source().newestCut(poller.table().subject()));
-        }
+        pollers()
+                .forEach(poller ->
+                        poller.maintain(host.source().newestCut(poller.table().subject())));
         maintainChoice();
     }
 
@@ -221,6 +244,9 @@ public final class ClassFollower {
         if (current != null && current.table().isBroken()) {
             current = null;
             noteFailure();
+        }
+        if (replaced != null && (replaced.hasJustFailed() || host.tick() - replacedUsedAtTick > TICKS_OF_REPLACED)) {
+            replaced = null;
         }
         if (!host.isLearningFirstKeys()) {
             loadIfDue();
@@ -281,12 +307,17 @@ public final class ClassFollower {
                 || current.hasJustFailed()
                 || current.table().isBroken()
                 || !current.table().subject().equals(table.get().subject())) {
+            boolean olderInUse = replaced != null && host.tick() - replacedUsedAtTick <= 1;
+            if (!olderInUse && current != null && !current.hasJustFailed()) {
+                replacedUsedAtTick = host.tick();
+                replaced = current;
+            }
             current = new TablePoller(table.get(), host);
         }
         ticksBetweenLoads = LEAST_TICKS_BETWEEN_LOADS;
         nextLoadTick = host.tick() + ticksBetweenLoads;
-        if (newest != null && newest.history() == table.get().subject().history()) {
-            current.noteCut(newest.cutSeqNos());
+        if (newest != null) {
+            noteCut(current, newest);
         }
         if (!isLoadWanted() || newest.writes() < MANY_WRITES) {
             firstLoadsLeft = 0;
@@ -300,7 +331,10 @@ public final class ClassFollower {
 
     /** What it takes of the heap. */
     public long bytes() {
-        TablePoller poller = current;
-        return poller == null ? 0 : poller.table().bytes();
+        return pollers().mapToLong(poller -> poller.table().bytes()).sum();
+    }
+
+    private Stream<TablePoller> pollers() {
+        return Stream.of(replaced, current).filter(Objects::nonNull);
     }
 }

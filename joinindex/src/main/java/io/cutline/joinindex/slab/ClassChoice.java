@@ -8,6 +8,11 @@ import java.util.function.IntUnaryOperator;
 public interface ClassChoice {
     KeyClasses classes();
 
+    /** The same members by the classes that a layout lists, if it can give them so. It does not wait. */
+    default Optional<ClassChoice> by(KeyClasses listed) {
+        return classes().equals(listed) ? Optional.of(this) : Optional.empty();
+    }
+
     /**
      * Says what the members are, for a layout that has read each key's classes at this position of the log or later. It does not wait.
      * Empty if the log does not reach back so far.

@@ -288,7 +288,9 @@ public final class Homes {
             long turn = Math.max(FOLDED_AT_ONCE, (classes.position() - listing.folded()) / FOLDED_SHARE);
             change(() -> fold(Math.min(end, listing.folded() + turn)));
         }
-        if (!folds && listing != null) {
+        // A listing by other classes serves on until the new one is whole, which takes seconds for each ten million
+        // keys.
+        if (!folds && listing != null && (classes == null || listing.classes.equals(classes))) {
             change(() -> listing = null);
         }
         if (classes == null && lacksShortcuts(order)) {

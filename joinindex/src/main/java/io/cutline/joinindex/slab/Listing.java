@@ -351,8 +351,7 @@ final class Listing {
      * @param together whether all the members of a key must be sought at one slot
      */
     boolean find(ClassChoice choice, boolean together, Sought into) {
-        Optional<ClassChoice.Resolved> resolved =
-                choice.classes().equals(classes) ? choice.resolve(folded) : Optional.empty();
+        Optional<ClassChoice.Resolved> resolved = choice.by(classes).flatMap(own -> own.resolve(folded));
         resolved.ifPresent(members -> {
             var finder = new ClassFinder(homes, members, exceptedAddresses(members.exceptedKeys()), together, into);
             for (int slab = 0; slab < cells.length; slab++) {

@@ -225,6 +225,22 @@ class ClassLayoutTest {
     }
 
     @Test
+    void keysStayListedByTheOldClassesUntilTheyAreByTheNew() {
+        RandomGenerator random = new SplittableRandom(1);
+        try (ModelledSlabs model = new ModelledSlabs(random, 2000, 50, 8, 2000)) {
+            model.origin = new PlainClasses(model.origin.asOf(model.origin.position()), 50);
+            AtomicInteger answered = new AtomicInteger();
+            model.follow(() -> {
+                assertThat(model.slabs.homes().listing()).isPresent();
+                answered.addAndGet(model.check(random, () -> {}) ? 1 : 0);
+            });
+
+            assertThat(answered).hasValueGreaterThanOrEqualTo(16);
+            assertThat(model.slabs.homes().listing().orElseThrow().classes).isSameAs(model.origin);
+        }
+    }
+
+    @Test
     void classesThatLieScatteredAreDeclinedAndAskForANewLayout() {
         RandomGenerator random = new SplittableRandom(1);
         try (ModelledSlabs model = new ModelledSlabs(random, 20_000, 50, 8, 20_000)) {

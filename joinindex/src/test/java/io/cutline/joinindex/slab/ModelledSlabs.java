@@ -268,7 +268,9 @@ final class ModelledSlabs implements AutoCloseable {
      * @param meanwhile is run once the slabs are held, and before they are read
      */
     boolean check(RandomGenerator random, Runnable meanwhile) {
-        PlainClasses classes = origin;
+        // A follower keeps the classes that it has replaced for as long as keys are listed by them.
+        PlainClasses classes =
+                slabs.homes().listing().map(own -> (PlainClasses) own.classes).orElse(origin);
         long cut = Math.max(0, classes.position() - random.nextInt(1 + random.nextInt(100)));
         long seqNo = Math.max(floor, followed - random.nextInt(60));
         Sight sight = Sight.after(new long[] {seqNo}, rounds);

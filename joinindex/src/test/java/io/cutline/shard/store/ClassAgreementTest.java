@@ -75,7 +75,8 @@ class ClassAgreementTest {
         AFTER_BURST,
         AFTER_LOSS,
         REPEATED_KEY,
-        LOADED_AGAIN
+        LOADED_AGAIN,
+        BY_REPLACED_CLASSES
     }
 
     private record Condition(Expr expr, Predicate<List<Object>> plain) {}
@@ -262,12 +263,14 @@ class ClassAgreementTest {
                         .ifPresent(follower::notice);
                 passSecond();
             }
-            if (choice.isPresent()
-                    && (!choice.get().classes().equals(attached) || folded < attached.oldestPosition())) {
+            if (choice.isPresent() && (choice.get().by(attached).isEmpty() || folded < attached.oldestPosition())) {
                 fold();
             }
             Optional<ClassChoice.Resolved> resolved =
-                    choice.filter(some -> some.classes().equals(attached)).flatMap(some -> some.resolve(folded));
+                    choice.flatMap(some -> some.by(attached)).flatMap(some -> some.resolve(folded));
+            if (resolved.isPresent() && !follower.classes().equals(Optional.of(attached))) {
+                events.add(Event.BY_REPLACED_CLASSES);
+            }
             events.add(resolved.isPresent() ? Event.JOINED : Event.DECLINED);
             resolved.ifPresent(members -> {
                 Multiset<List<Object>> expected = origin.rowsAt(cut).stream()
