@@ -200,3 +200,7 @@ unsupported SELECT (CASE WHEN pronargs = 0 THEN proargtypes::oid[] ELSE '{7,8}' 
 unsupported SELECT v[1]::int FROM (SELECT proargtypes::oid[] AS v FROM pg_proc WHERE proname = 'array_recv' UNION ALL SELECT '{7,8}') AS p
 unsupported SELECT (lag(ARRAY[7, 8]::oid[], 1, proargtypes::oid[]) OVER ())[1]::int FROM pg_proc WHERE proname = 'array_recv'
 unsupported WITH RECURSIVE r (n, v, x) AS (SELECT 1, ARRAY[7, 8]::oid[], 0 UNION ALL SELECT n + 1, proargtypes::oid[], v[1]::int FROM r, pg_proc WHERE proname = 'array_recv' AND n < 3) SELECT n, x FROM r
+SELECT v::text, concat(v), format('%s', v), array_to_string(v, ','), (string_to_array(v::text, ' '))[1], v[0:1]::text FROM (SELECT proargtypes AS v FROM pg_proc WHERE proname = 'array_recv') AS p
+unsupported SELECT (proargtypes::oid[]::text::oid[])[1]::int FROM pg_proc WHERE proname = 'array_recv'
+unsupported SELECT concat(proargtypes::oid[]) FROM pg_proc WHERE proname = 'array_recv'
+unsupported SELECT (proargtypes::regtype[] || proargtypes::regtype[])[1]::text FROM pg_proc WHERE proname = 'array_recv'

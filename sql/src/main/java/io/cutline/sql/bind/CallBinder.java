@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Binds calls: of aggregates, of functions about the server, and of all the others by way of {@link Typing}. */
@@ -172,9 +173,14 @@ final class CallBinder {
         } else if (SPELL_OUT.contains(function)) {
             // What is concatenated keeps its padding, and a separator does not.
             int cast = function.equals("concat") ? 0 : Math.min(1, args.size());
-            return Lists.concat(
+            List<Expr> values = Lists.concat(
                     Lists.map(args.subList(0, cast), operands::named),
                     Lists.map(args.subList(cast, args.size()), this::spelled));
+            return function.equals("array_to_string")
+                    ? values
+                    : IntStream.range(0, args.size())
+                            .mapToObj(i -> operands.whole(args.get(i), values.get(i)))
+                            .toList();
         }
         return Lists.map(args, arg -> switch (function) {
             case "pg_typeof" -> operands.expr(arg);

@@ -16,7 +16,7 @@ record ObjectType(Kind kind, FirstPlace firstPlace) {
     static final ObjectType REGPROC = of(Kind.REGPROC);
 
     /** One of the catalog's vectors, such as {@code indkey}. */
-    static final ObjectType VECTOR = new ObjectType(Kind.NONE, FirstPlace.ZERO);
+    static final ObjectType VECTOR = new ObjectType(Kind.NONE, FirstPlace.ZERO_OF_A_VECTOR);
 
     enum Kind {
         NONE,
@@ -34,6 +34,8 @@ record ObjectType(Kind kind, FirstPlace firstPlace) {
     enum FirstPlace {
         /** As all the engine's arrays count. */
         ONE,
+        /** A vector that has not been cast to an array, and so has a text of its own. */
+        ZERO_OF_A_VECTOR,
         ZERO,
         /** Of an array that was made of a vector. Its places are refused. */
         EITHER
@@ -61,7 +63,9 @@ record ObjectType(Kind kind, FirstPlace firstPlace) {
     static ObjectType common(Stream<ObjectType> types) {
         return types.reduce((a, b) -> new ObjectType(
                         a.kind == b.kind ? a.kind : a.isObject() || b.isObject() ? Kind.MIXED : Kind.OID,
-                        a.firstPlace == b.firstPlace ? a.firstPlace : FirstPlace.EITHER))
+                        a.firstPlace == b.firstPlace
+                                ? a.firstPlace
+                                : a.isFromZero() && b.isFromZero() ? FirstPlace.ZERO : FirstPlace.EITHER))
                 .orElse(NONE);
     }
 
@@ -76,7 +80,7 @@ record ObjectType(Kind kind, FirstPlace firstPlace) {
 
     /** Of a value that may also be an array that counts from 1, such as a literal, or what is joined to this one where that is empty. */
     ObjectType orFromOne() {
-        return firstPlace == FirstPlace.ZERO ? new ObjectType(kind, FirstPlace.EITHER) : this;
+        return isFromZero() ? new ObjectType(kind, FirstPlace.EITHER) : this;
     }
 
     /** Whether the places of this array count from 0. */
@@ -85,7 +89,16 @@ record ObjectType(Kind kind, FirstPlace firstPlace) {
             throw ErrorCode.UNSUPPORTED.error(
                     "places in an array that is made of a vector, such as indkey, are not supported");
         }
-        return firstPlace == FirstPlace.ZERO;
+        return isFromZero();
+    }
+
+    private boolean isFromZero() {
+        return firstPlace == FirstPlace.ZERO || firstPlace == FirstPlace.ZERO_OF_A_VECTOR;
+    }
+
+    /** After a cast to an array. */
+    ObjectType asArray() {
+        return isFromZero() ? new ObjectType(kind, FirstPlace.ZERO) : this;
     }
 
     boolean isObject() {

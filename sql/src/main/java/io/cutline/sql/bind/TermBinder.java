@@ -89,7 +89,9 @@ final class TermBinder {
     ObjectType objectOf(Term term) {
         return switch (term) {
             case Term.Cast cast
-            when cast.type().startsWith("_") -> ObjectType.named(cast.type()).withPlacesOf(placesOf(cast.operand()));
+            when cast.type().startsWith("_") ->
+                ObjectType.named(cast.type())
+                        .withPlacesOf(placesOf(cast.operand()).asArray());
             case Term.Cast cast -> ObjectType.named(cast.type());
             case Term.Infix joined
             when joined.symbol().equals("||") ->
@@ -193,6 +195,19 @@ final class TermBinder {
         }
         ObjectType object = objectOf(term);
         return object.isObject() ? binder.catalog().shown(object, withNow(value), term.at()) : value;
+    }
+
+    /** A value that is about to become one text. PostgreSQL writes a vector with spaces, and an array with its bounds unless they begin at 1. */
+    Expr whole(Term term, Expr value) {
+        return switch (placesOf(term).firstPlace()) {
+            case ONE -> value;
+            case ZERO_OF_A_VECTOR -> typing.function("array_to_string", List.of(value, Typing.string(" ")));
+            case ZERO, EITHER ->
+                unsupported(new Term.Unsupported(
+                        "the text of an array that is made of a vector, such as indkey, is not supported",
+                        List.of(),
+                        term.at()));
+        };
     }
 
     /** TRUE for an absent one. */
@@ -348,7 +363,7 @@ final class TermBinder {
             if (!cast.type().equals("text")) {
                 binder.noteOtherText();
             }
-            return typing.cast(named(cast.operand()), cast.type(), cast.modifiers());
+            return typing.cast(whole(cast.operand(), named(cast.operand())), cast.type(), cast.modifiers());
         }
         Field operand = field(cast.operand());
         return operand.object().isOid() || objectOf(cast).isOid()
@@ -468,6 +483,11 @@ final class TermBinder {
         if (sides.stream()
                 .allMatch(side ->
                         side.object().isOid() || !Casts.isImplicit(side.value().type(), Type.TEXT))) {
+            if (sides.stream()
+                    .anyMatch(side ->
+                            side.value().type().isArray() && side.object().isOid())) {
+                throw SqlException.unsupported("|| of an array of objects, such as a regtype[],", left.at());
+            }
             requireNoOid("operator ||", terms);
         }
         return typing.operator("||", sides.getFirst().value(), sides.getLast().value());
