@@ -115,19 +115,7 @@ public record IndexInfo(
     }
 
     public IndexInfo restoredFrom(Restoring source) {
-        return new IndexInfo(
-                name,
-                uuid,
-                epoch,
-                open,
-                settings,
-                mapping,
-                groups,
-                aliases,
-                aliasedIn,
-                lostWrites,
-                Optional.of(source),
-                tenure);
+        return with(Optional.of(source), tenure);
     }
 
     public int shardOf(String id) {
@@ -219,19 +207,12 @@ public record IndexInfo(
     }
 
     IndexInfo with(Tenure next) {
+        return with(restoring, Optional.of(next));
+    }
+
+    private IndexInfo with(Optional<Restoring> source, Optional<Tenure> next) {
         return new IndexInfo(
-                name,
-                uuid,
-                epoch,
-                open,
-                settings,
-                mapping,
-                groups,
-                aliases,
-                aliasedIn,
-                lostWrites,
-                restoring,
-                Optional.of(next));
+                name, uuid, epoch, open, settings, mapping, groups, aliases, aliasedIn, lostWrites, source, next);
     }
 
     IndexInfo named(String other) {

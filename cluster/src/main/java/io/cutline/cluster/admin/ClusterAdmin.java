@@ -17,7 +17,6 @@ import io.cutline.metadata.Author;
 import io.cutline.metadata.ClientPresence;
 import io.cutline.metadata.ClusterState;
 import io.cutline.metadata.Deletion;
-import io.cutline.metadata.GroupChange;
 import io.cutline.metadata.GroupInfo;
 import io.cutline.metadata.Health;
 import io.cutline.metadata.IndexInfo;
@@ -25,15 +24,12 @@ import io.cutline.metadata.IndexSettings;
 import io.cutline.metadata.IndexTemplate;
 import io.cutline.metadata.NodeInfo;
 import io.cutline.metadata.ViewChange;
-import io.cutline.raft.RaftReplica;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -44,35 +40,20 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Runs each operation from the node that was asked, step by step on a virtual thread. */
 public final class ClusterAdmin implements Admin, AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(ClusterAdmin.class);
     private static final Duration OPEN_LIMIT = Duration.ofMinutes(2);
     /** Time for a failover of the metadata, and then for a silent node's lease to lapse. */
     private static final Duration DELETE_LIMIT = Duration.ofSeconds(20);
-
-    /** Time for replicas to open, or for a node that has just gone to be listed as down. */
-    private static final Duration DECISION_LIMIT = Duration.ofSeconds(15);
 
     private static final Duration FOUNDERS_LIMIT = Duration.ofSeconds(30);
     private static final Duration LOOK_EVERY = Duration.ofMillis(10);
     private static final Duration SURVEY_EVERY = Duration.ofMillis(100);
 
-    interface Task<T> {
-        T run() throws InterruptedException, ExecutionException;
-    }
-
-    public interface Action {
-        void run() throws InterruptedException, ExecutionException;
-    }
-
     private final MetadataClient metadata;
-    private final Action rescueMetadata;
-    private final ReplicaCalls replicas;
-    private final Function<List<NodeInfo>, CompletableFuture<Set<String>>> runningAmong;
+    private final BlockingAction rescueMetadata;
+    private final DataLossOverride dataLoss;
     private final StatusCollector statusCollector;
     private final Documents documents;
     private final Duration writeLease;
@@ -80,7 +61,7 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
 
     public ClusterAdmin(
             MetadataClient metadata,
-            Action rescueMetadata,
+            BlockingAction rescueMetadata,
             ReplicaCalls replicas,
             Function<List<NodeInfo>, CompletableFuture<Set<String>>> runningAmong,
             StatusCollector statusCollector,
@@ -88,8 +69,7 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
             Duration writeLease) {
         this.metadata = metadata;
         this.rescueMetadata = rescueMetadata;
-        this.replicas = replicas;
-        this.runningAmong = runningAmong;
+        dataLoss = new DataLossOverride(metadata, replicas, runningAmong, writeLease, index -> () -> awaitOpen(index));
         this.statusCollector = statusCollector;
         this.documents = documents;
         this.writeLease = writeLease;
@@ -350,127 +330,10 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
                         name,
                         state,
                         System.nanoTime() + writeLease.plus(DELETE_LIMIT).toNanos());
-                return;
-            }
-            Loss planned = decide(name);
-            Optional<Freezing> freezing =
-                    Freezing.neededFor(planned.entry(), planned.survey().state(), metadata);
-            LOG.warn(
-                    "An operator accepts a loss of writes to index [{}]: {}",
-                    name,
-                    planned.entry().changes());
-            if (freezing.isEmpty()) {
-                carryOut(planned, planned.entry());
-                return;
-            }
-            try (Freezing frozen = freezing.get()) {
-                frozen.awaitLeases(submitPromptly(frozen.entry(), planned), writeLease);
-                lookAgainOnConflict(BootClock.nanoTime(), () -> {
-                    Loss loss = decide(name);
-                    carryOut(loss, frozen.cover(loss.entry(), loss.survey().state()));
-                });
+            } else {
+                dataLoss.accept(name);
             }
         });
-    }
-
-    /** What an override would do to an index, by a survey that ended at this time. */
-    private record Loss(Command.AcceptLoss entry, Survey survey, long surveyedNanos) {
-        boolean isFresh() {
-            return BootClock.nanoTime() - surveyedNanos <= RaftReplica.Sighting.GOOD_FOR.toNanos();
-        }
-    }
-
-    private Loss decide(String name) throws InterruptedException, ExecutionException {
-        Survey survey =
-                awaitDecided(this::surveyAll, now -> now.requireIndex(name).groups());
-        long surveyedNanos = BootClock.nanoTime();
-        IndexInfo index = survey.state().requireIndex(name);
-        List<GroupChange> changes = new Losses(survey, index, new SecureRandom()).changes();
-        List<String> absent = changes.stream()
-                .flatMap(change -> change.from().hosts().stream())
-                .filter(node -> !survey.reports().containsKey(node))
-                .distinct()
-                .toList();
-        // A leader that has lost its majority during the survey is sent nothing, for its log would keep it.
-        metadata.syncPatiently().get();
-        return new Loss(new Command.AcceptLoss(name, changes, absent), survey, surveyedNanos);
-    }
-
-    /** A node that is starting, or crossing from another history, is listed as down and takes no call by name. It is not gone. */
-    private Survey surveyAll() throws InterruptedException, ExecutionException {
-        List<NodeInfo> down = metadata.syncPatiently().get().nodes().values().stream()
-                .filter(node -> !node.up())
-                .toList();
-        Set<String> greeted = runningAmong.apply(down).get();
-        ClusterState now = metadata.syncPatiently().get();
-        return new Survey(now, true, true, askPromptly(now.nodes().keySet()), greeted);
-    }
-
-    private void carryOut(Loss loss, Command.AcceptLoss entry) throws InterruptedException, ExecutionException {
-        long version = submitPromptly(entry, loss);
-        metadata.spread(version).get();
-        for (GroupChange change : entry.changes()) {
-            if (Losses.needsForce(loss.survey(), change)) {
-                force(change.to(), version, loss.survey());
-            }
-        }
-        awaitOpen(entry.index());
-    }
-
-    /** An override deletes the replicas that it goes on without, so it acts only on a survey that leaves no doubt about any. */
-    static Survey awaitDecided(Task<Survey> look, Function<ClusterState, List<GroupInfo>> groups)
-            throws InterruptedException, ExecutionException {
-        long start = System.nanoTime();
-        while (true) {
-            Survey survey = look.run();
-            Set<String> undecided = new TreeSet<>();
-            groups.apply(survey.state()).forEach(group -> undecided.addAll(survey.undecided(group)));
-            if (undecided.isEmpty()) {
-                return survey;
-            }
-            if (System.nanoTime() - start > DECISION_LIMIT.toNanos()) {
-                throw ErrorCode.UNAVAILABLE.error(
-                        "nothing was changed, since nodes ",
-                        undecided,
-                        " may still have intact replicas, which are not open. See the cluster's health, and try again. ",
-                        "To go on without those nodes, stop them first");
-            }
-            Thread.sleep(SURVEY_EVERY);
-        }
-    }
-
-    private Map<String, ReplicaCalls.NodeReport> askPromptly(Set<String> nodes)
-            throws InterruptedException, ExecutionException {
-        return PauseCheck.await(() -> replicas.ask(nodes), BootClock::nanoTime);
-    }
-
-    /** Sends an entry only while the survey that it rests on is fresh. */
-    private long submitPromptly(Command entry, Loss loss) throws InterruptedException, ExecutionException {
-        if (!loss.isFresh()) {
-            throw ErrorCode.VERSION_CONFLICT.error("it took too long to reach the metadata's leader: look again");
-        }
-        return metadata.submitWhile(loss::isFresh, entry)
-                .get()
-                .orElseThrow(() -> ErrorCode.UNAVAILABLE.error(
-                        "no leader of the metadata answered, but this step of the override may still take effect. ",
-                        "See the cluster's health once it has a leader, and try again if the index is still red"));
-    }
-
-    /** A survivor that went on under the old epoch would answer old cuts with new writes, so each must have {@code version}. */
-    private void force(GroupInfo group, long version, Survey survey) throws InterruptedException, ExecutionException {
-        if (replicas.ask(group.members()).get().values().stream()
-                        .filter(report -> report.stateVersion() >= version)
-                        .count()
-                < group.members().size()) {
-            throw ErrorCode.UNAVAILABLE.error("not all of ", group.members(), " have the new epoch yet: try again");
-        }
-        // The metadata has shut out the other replicas by now, so it does not matter how long that took.
-        replicas.force(
-                        group.id(),
-                        group.members(),
-                        Optional.empty(),
-                        node -> survey.sighting(group, node).timeless())
-                .get();
     }
 
     /**
@@ -479,26 +342,10 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
      *
      * @param wait how long it may take to begin looking
      */
-    private CompletableFuture<Void> override(Duration wait, Action action) {
+    private CompletableFuture<Void> override(Duration wait, BlockingAction action) {
         long start = BootClock.nanoTime() + wait.toNanos();
         // It takes several entries, and one that stopped halfway would leave groups frozen.
-        return ClientPresence.THE_NODE.call(() -> run(() -> lookAgainOnConflict(start, action)));
-    }
-
-    private static void lookAgainOnConflict(long startNanos, Action action)
-            throws InterruptedException, ExecutionException {
-        while (true) {
-            try {
-                action.run();
-                return;
-            } catch (ExecutionException | CutlineException e) {
-                if (CutlineException.of(e).code() != ErrorCode.VERSION_CONFLICT
-                        || BootClock.nanoTime() - startNanos > DECISION_LIMIT.toNanos()) {
-                    throw e;
-                }
-            }
-            Thread.sleep(SURVEY_EVERY);
-        }
+        return ClientPresence.THE_NODE.call(() -> run(() -> Overrides.lookAgainOnConflict(start, action)));
     }
 
     @Override
@@ -609,14 +456,14 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
         return state;
     }
 
-    private CompletableFuture<Void> run(Action action) {
+    private CompletableFuture<Void> run(BlockingAction action) {
         return supply(() -> {
             action.run();
             return null;
         });
     }
 
-    private <T> CompletableFuture<T> supply(Task<T> task) {
+    private <T> CompletableFuture<T> supply(BlockingTask<T> task) {
         CompletableFuture<T> result = new CompletableFuture<>();
         try {
             ClientPresence asker = ClientPresence.current();

@@ -40,7 +40,7 @@ public record MetadataRescue(
         Histories histories,
         Duration writeLease,
         boolean secured)
-        implements ClusterAdmin.Action {
+        implements BlockingAction {
     private static final Logger LOG = LoggerFactory.getLogger(MetadataRescue.class);
 
     /** The longest that a lease on queries outlasts its leader. */
@@ -102,7 +102,7 @@ public record MetadataRescue(
     private LossPlan force() throws InterruptedException, ExecutionException {
         GroupInfo group = ownVoters();
         Inquiry inquiry = new Inquiry(group);
-        Survey survey = ClusterAdmin.awaitDecided(inquiry::look, _ -> List.of(group));
+        Survey survey = Overrides.awaitDecided(inquiry::look, _ -> List.of(group));
         List<String> survivors = survey.survivors(group);
         if (survey.leader(group).filter(node -> !inquiry.hasHalted(node)).isPresent()) {
             throw hasALeader();

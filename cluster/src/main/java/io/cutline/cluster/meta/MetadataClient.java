@@ -1,21 +1,17 @@
 package io.cutline.cluster.meta;
 
 import io.cutline.cluster.disk.DiskRoom;
-import io.cutline.cluster.ticket.Ticket;
-import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.AwakeClock;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
 import io.cutline.core.wire.Codec;
-import io.cutline.core.wire.WireLevel;
 import io.cutline.metadata.ClientPresence;
 import io.cutline.metadata.ClusterState;
 import io.cutline.metadata.Deletion;
 import io.cutline.metadata.FormerNames;
 import io.cutline.metadata.GroupInfo;
-import io.cutline.metadata.LeaderTime;
 import io.cutline.metadata.MetadataView;
 import io.cutline.metadata.NamedCut;
 import io.cutline.metadata.NodeInfo;
@@ -30,11 +26,9 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -73,11 +67,8 @@ public final class MetadataClient implements MetadataView {
     private final Lease writeLease;
     private final LeaderSearch search;
     private final AwakeClock awakeClock;
-    /** By voter. */
-    private final Map<String, LeaderTime.Heard> leaderTimes = new ConcurrentHashMap<>();
-
-    /** The voters whose last answer came from a build of wire level 8. */
-    private final Set<String> ticketless = ConcurrentHashMap.newKeySet();
+    private final LeaderCalls leaderCalls;
+    private final Submitter submitter;
 
     private volatile VersionedState versionedState = new VersionedState(MetadataCalls.Stamp.NONE, ClusterState.EMPTY);
     private volatile Optional<String> halt = Optional.empty();
@@ -137,6 +128,16 @@ public final class MetadataClient implements MetadataView {
                 keeper::history,
                 search::delegates,
                 () -> search.pace().bundleGap());
+        leaderCalls = new LeaderCalls(search, scheduler);
+        submitter = new Submitter(
+                transport,
+                toVoters,
+                scheduler,
+                awakeClock,
+                leaderCalls,
+                CHANGE_PATIENCE,
+                () -> state().version(),
+                () -> syncFrom(versionedState));
     }
 
     /**
@@ -256,7 +257,8 @@ public final class MetadataClient implements MetadataView {
 
     private CompletableFuture<ClusterState> sync(Duration patience) {
         VersionedState base = versionedState;
-        return callLeader(toVoters, MetadataCalls.SYNC, syncFrom(base), SYNC_TIMEOUT, patience)
+        return leaderCalls
+                .call(toVoters, MetadataCalls.SYNC, syncFrom(base), SYNC_TIMEOUT, patience)
                 .thenComposeAsync(stateUpdate -> hear(base, stateUpdate), scheduler)
                 .thenApply(_ -> state());
     }
@@ -276,21 +278,7 @@ public final class MetadataClient implements MetadataView {
      * the command is applied before any that is submitted afterwards, or never. It is not sent once the current {@link ClientPresence} has gone.
      */
     public CompletableFuture<Long> submit(Command command) {
-        long expiredNanos = awakeClock.nanoTime() + CHANGE_PATIENCE.toNanos();
-        long deadlineNanos = scheduler.nanoTime() + CHANGE_PATIENCE.toNanos();
-        return submit(command, () -> true, search.pace().down()).thenCompose(version -> {
-            CompletableFuture<Long> outcome = new CompletableFuture<>();
-            Runnable fail = () -> outcome.completeExceptionally(noAnswer(CHANGE_PATIENCE));
-            if (version.isPresent()) {
-                outcome.complete(version.get());
-            } else if (awakeClock.at(deadlineNanos) - expiredNanos < 0) {
-                // A leap of the clock has brought the deadline early, and what was sent before it may yet be taken.
-                awakeClock.onceAt(expiredNanos, fail);
-            } else {
-                fail.run();
-            }
-            return outcome;
-        });
+        return submitter.submit(command, search.pace().down());
     }
 
     @Override
@@ -313,118 +301,7 @@ public final class MetadataClient implements MetadataView {
      * leader answered, and then the command may yet be applied.
      */
     public CompletableFuture<Optional<Long>> submitWhile(BooleanSupplier isFresh, Command command) {
-        return submit(command, isFresh, CHANGE_PATIENCE);
-    }
-
-    private CompletableFuture<Optional<Long>> submit(Command command, BooleanSupplier isFresh, Duration timeout) {
-        Change change = new Change(command, isFresh, timeout);
-        CompletableFuture<Optional<MetadataMachine.Outcome>> reply = new CompletableFuture<>();
-        Scheduler.Timer timer = scheduler.schedule(CHANGE_PATIENCE, () -> reply.complete(Optional.empty()));
-        reply.whenComplete((_, _) -> timer.cancel());
-        attempt(leader -> change.attempt(leader, reply::isDone), reply);
-        return reply.thenApply(outcome -> outcome.map(MetadataClient::versionOf));
-    }
-
-    /**
-     * One command on its way. Each attempt hears from the leader, looks whether the command is still wanted, and only then sends it. What
-     * it hears is a {@link Ticket}, so no change that is made once this one has failed, or its client has gone, can be undone by it.
-     */
-    private final class Change {
-        private final UUID id = UUID.randomUUID();
-        private final long deadlineNanos = scheduler.nanoTime() + CHANGE_PATIENCE.toNanos();
-        private final ClientPresence asker = ClientPresence.current();
-        private final long knownVersion = Math.max(1, state().version());
-        private final Command command;
-        private final BooleanSupplier isFresh;
-        private final Duration usualTimeout;
-        private volatile boolean wasSent;
-        private volatile long roundTripNanos;
-
-        Change(Command command, BooleanSupplier isFresh, Duration usualTimeout) {
-            this.command = command;
-            this.isFresh = isFresh;
-            this.usualTimeout = usualTimeout;
-        }
-
-        /** Gives nothing if the command is no longer wanted. */
-        CompletableFuture<Optional<MetadataMachine.Outcome>> attempt(
-                LeaderSearch.Callee leader, BooleanSupplier hasFailed) {
-            long beganNanos = scheduler.nanoTime();
-            Duration timeout = leader.timeoutFor(usualTimeout);
-            return hearFrom(leader.node(), timeout)
-                    .thenCompose(number -> asker.presence()
-                            .get()
-                            .thenComposeAsync(
-                                    isPresent -> {
-                                        if (!isPresent || hasFailed.getAsBoolean() || !isFresh.getAsBoolean()) {
-                                            return CompletableFuture.completedFuture(Optional.empty());
-                                        }
-                                        roundTripNanos = scheduler.nanoTime() - beganNanos;
-                                        return send(leader.node(), number, timeout)
-                                                .thenApply(Optional::of);
-                                    },
-                                    scheduler));
-        }
-
-        private boolean needsTicketOf(String leader) {
-            return MetadataCalls.takesATicket(command) && (WireLevel.allows(9) || !ticketless.contains(leader));
-        }
-
-        /** A leader without tickets still answers first, or a change could wait in a broken link while its client gives up. */
-        private CompletableFuture<Optional<Long>> hearFrom(String leader, Duration timeout) {
-            if (needsTicketOf(leader)) {
-                return transport
-                        .call(leader, MetadataCalls.RESERVE, new MetadataCalls.Reservation(id, roundTripNanos), timeout)
-                        .thenApply(reserved -> {
-                            leaderTimes.put(leader, new LeaderTime.Heard(reserved.now(), awakeClock.nanoTime()));
-                            return Optional.of(reserved.number());
-                        });
-            }
-            return asker.equals(ClientPresence.THE_NODE)
-                    ? CompletableFuture.completedFuture(Optional.empty())
-                    : transport
-                            .call(leader, MetadataCalls.SYNC, syncFrom(versionedState), timeout)
-                            .thenApply(_ -> Optional.empty());
-        }
-
-        private CompletableFuture<MetadataMachine.Outcome> send(
-                String leader, Optional<Long> ticket, Duration timeout) {
-            if (ticket.isEmpty() && needsTicketOf(leader)) {
-                throw ErrorCode.UNAVAILABLE.error("the metadata's leader has just been upgraded");
-            }
-            // A client may hang up at any time, and then read or write documents. So what is sent for one lasts only as
-            // long as this attempt.
-            long spareNanos = asker.equals(ClientPresence.THE_NODE)
-                    ? 0
-                    : Math.max(0, deadlineNanos - scheduler.nanoTime() - timeout.toNanos());
-            var request = new MetadataMachine.Request(
-                    id,
-                    command,
-                    0,
-                    Optional.of(timePassedBy(leader, deadlineNanos - spareNanos)),
-                    wasSent ? knownVersion : 0);
-            wasSent = true;
-            return ticket.map(number -> new MetadataCalls.Proposal(request, new Ticket(number, roundTripNanos)))
-                    .map(proposal -> transport.call(leader, MetadataCalls.PROPOSE, proposal, timeout))
-                    .orElseGet(() -> toVoters.call(leader, MetadataCalls.SUBMIT, request, timeout));
-        }
-    }
-
-    private LeaderTime timePassedBy(String leader, long ownNanos) {
-        return Optional.ofNullable(leaderTimes.get(leader))
-                .map(heard -> heard.passedBy(awakeClock.at(ownNanos)))
-                .orElse(LeaderTime.UNHEARD);
-    }
-
-    private static CutlineException noAnswer(Duration patience) {
-        return ErrorCode.UNAVAILABLE.error("no leader of the metadata answered within ", patience.toSeconds(), " s");
-    }
-
-    static long versionOf(MetadataMachine.Outcome outcome) {
-        return switch (outcome) {
-            case MetadataMachine.Done(long version) -> version;
-            case MetadataMachine.Refused(ErrorCode code, String message) -> throw code.error(message);
-        };
+        return submitter.submitWhile(isFresh, command, CHANGE_PATIENCE);
     }
 
     /** Completes when this node, and every other that is responsive, has that version. */
@@ -444,7 +321,8 @@ public final class MetadataClient implements MetadataView {
     /** The leader holds the call only briefly, and in a crowd nodes rest for longer between their polls. */
     private CompletableFuture<Rpc.Empty> awaitSpread(long version, Duration more) {
         Duration limit = MetadataCalls.SPREAD_LIMIT;
-        return callLeader(transport, MetadataCalls.SPREAD, version, limit.plusSeconds(1), CHANGE_PATIENCE)
+        return leaderCalls
+                .call(transport, MetadataCalls.SPREAD, version, limit.plusSeconds(1), CHANGE_PATIENCE)
                 .thenCompose(done -> more.isPositive()
                         ? awaitSpread(version, more.minus(limit))
                         : CompletableFuture.completedFuture(done));
@@ -466,7 +344,7 @@ public final class MetadataClient implements MetadataView {
     private <Q> CompletableFuture<Void> outlast(Duration length, Rpc<Q, Boolean> haveAllHeard, Q news) {
         CompletableFuture<Void> done = new CompletableFuture<>();
         awakeClock.onceAt(awakeClock.nanoTime() + Lease.surelyLapsed(length).toNanos(), () -> done.complete(null));
-        attempt(
+        leaderCalls.attempt(
                 leader -> transport
                         .call(
                                 leader.node(),
@@ -480,32 +358,6 @@ public final class MetadataClient implements MetadataView {
                         }),
                 done);
         return done;
-    }
-
-    private <Q, R> CompletableFuture<R> callLeader(
-            Transport way, Rpc<Q, R> rpc, Q request, Duration timeout, Duration patience) {
-        CompletableFuture<R> reply = new CompletableFuture<>();
-        Scheduler.Timer timer = scheduler.schedule(patience, () -> reply.completeExceptionally(noAnswer(patience)));
-        reply.whenComplete((_, _) -> timer.cancel());
-        attempt(leader -> way.call(leader.node(), rpc, request, leader.timeoutFor(timeout)), reply);
-        return reply;
-    }
-
-    private <R> void attempt(Function<LeaderSearch.Callee, CompletableFuture<R>> call, CompletableFuture<R> reply) {
-        if (reply.isDone()) {
-            return;
-        }
-        Runnable again = () -> scheduler.schedule(search.callPause(), () -> attempt(call, reply));
-        search.callee()
-                .ifPresentOrElse(
-                        leader -> call.apply(leader).whenComplete((value, failure) -> {
-                            if (failure == null) {
-                                reply.complete(value);
-                            } else {
-                                again.run();
-                            }
-                        }),
-                        again);
     }
 
     private final class Polled implements LeaderSearch.View {
@@ -570,14 +422,7 @@ public final class MetadataClient implements MetadataView {
                 .thenComposeAsync(
                         answer -> {
                             shunned = answer.shunned();
-                            if (answer.takesTickets()) {
-                                ticketless.remove(node);
-                            } else {
-                                ticketless.add(node);
-                            }
-                            answer.now()
-                                    .ifPresent(said ->
-                                            leaderTimes.put(node, new LeaderTime.Heard(said, awakeClock.nanoTime())));
+                            submitter.note(node, answer);
                             return hear(base, answer.stateUpdate()).thenApply(_ -> answer);
                         },
                         scheduler)

@@ -263,7 +263,7 @@ public final class MetadataService implements MetadataBlob, TestimonyLog {
     @Override
     public CompletableFuture<Long> post(long term, byte[] value) {
         return replica.map(open ->
-                        open.submit(term, new MetadataMachine.Post(value)).thenApply(MetadataClient::versionOf))
+                        open.submit(term, new MetadataMachine.Post(value)).thenApply(Submitter::versionOf))
                 .orElseGet(() -> CompletableFuture.failedFuture(MetadataLeader.deposed()));
     }
 }

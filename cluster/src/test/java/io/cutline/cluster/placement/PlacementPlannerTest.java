@@ -2,8 +2,6 @@ package io.cutline.cluster.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cutline.core.data.Mapping;
-import io.cutline.metadata.ClusterState;
 import io.cutline.metadata.GroupChange;
 import io.cutline.metadata.GroupInfo;
 import io.cutline.metadata.IndexInfo;
@@ -11,24 +9,19 @@ import io.cutline.metadata.IndexSettings;
 import io.cutline.metadata.NodeInfo;
 import io.cutline.metadata.NodeTraits;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.UUID;
 import java.util.function.Predicate;
-import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Random histories of nodes and indices, with moves that end at random times. Every plan is checked as it is made. */
+/** Random histories of nodes and indices, with moves that end at random times. */
 class PlacementPlannerTest {
     private static final int HISTORIES = Integer.getInteger("histories", 200);
 
@@ -41,7 +34,7 @@ class PlacementPlannerTest {
             int nodes = random.nextInt(1, random.nextBoolean() ? 10 : 200);
             IndexSettings settings =
                     new IndexSettings(random.nextInt(1, random.nextBoolean() ? 10 : 600), random.nextInt(4), 1);
-            World world = new World(random, nodes);
+            PlacementWorld world = new PlacementWorld(random, nodes);
             List<GroupInfo> groups = InitialPlacement.groups(world.state, settings, random);
             String story = "seed %d: %s on %d nodes".formatted(seed, settings, nodes);
             assertThat(groups.stream()
@@ -69,7 +62,7 @@ class PlacementPlannerTest {
         for (int run = 0; run < 2000; run++) {
             int nodes = random.nextInt(3, random.nextBoolean() ? 10 : 100);
             int count = random.nextInt(1, random.nextBoolean() ? 10 : 481);
-            World world = new World(random, nodes);
+            PlacementWorld world = new PlacementWorld(random, nodes);
             List<GroupInfo> groups = InitialPlacement.groups(world.state, new IndexSettings(480, 2, 1, count), random);
             String story = "seed %d: %d groups on %d nodes".formatted(seed, count, nodes);
             assertThat(groups).as(story).hasSize(count);
@@ -113,7 +106,7 @@ class PlacementPlannerTest {
         "1000, 1, 480, 333"
     })
     void autoUsesEveryNodeButGivesNoneMoreGroupsThanItCanRun(int nodes, int cores, int shards, int groups) {
-        World world = new World(new SplittableRandom(seed), 0);
+        PlacementWorld world = new PlacementWorld(new SplittableRandom(seed), 0);
         IntStream.range(0, nodes).forEach(i -> world.put(node("n" + i, new NodeTraits(cores, true, true))));
         assertThat(InitialPlacement.groups(world.state, new IndexSettings(shards, 2, 1), world.random))
                 .hasSize(groups);
@@ -127,7 +120,7 @@ class PlacementPlannerTest {
     void aSetFormsAgainWhenItsLostNodeReturns() {
         for (long history = seed; history < seed + 50; history++) {
             SplittableRandom random = new SplittableRandom(history);
-            World world = new World(random, 3 * random.nextInt(3, 12));
+            PlacementWorld world = new PlacementWorld(random, 3 * random.nextInt(3, 12));
             List.of(480, 64).forEach(shards -> world.createIndex(shards, 2));
             world.calmDown();
             world.put(world.state.nodes().get("n1").asDown());
@@ -144,7 +137,7 @@ class PlacementPlannerTest {
 
     @Test
     void nothingIsEvenedOutWhileManyNodesFallSilent() {
-        World world = new World(new SplittableRandom(seed), 6);
+        PlacementWorld world = new PlacementWorld(new SplittableRandom(seed), 6);
         world.createIndex(20, 2);
         world.calmDown();
         world.addNode();
@@ -157,7 +150,7 @@ class PlacementPlannerTest {
 
     @Test
     void aNodeThatHoldsNoDataIsGivenNoneAndLosesWhatItHad() {
-        World world = new World(new SplittableRandom(seed), 5);
+        PlacementWorld world = new PlacementWorld(new SplittableRandom(seed), 5);
         world.createIndex(20, 2);
         world.calmDown();
         world.put(node("n1", new NodeTraits(4, false, true)));
@@ -172,7 +165,7 @@ class PlacementPlannerTest {
     void plansAreSafeAndComeToRestRepairedAndEven() {
         for (long history = seed; history < seed + HISTORIES; history++) {
             SplittableRandom random = new SplittableRandom(history);
-            World world = new World(random, random.nextInt(1, 9));
+            PlacementWorld world = new PlacementWorld(random, random.nextInt(1, 9));
             try {
                 for (int step = 0; step < 60; step++) {
                     world.upset();
@@ -191,7 +184,7 @@ class PlacementPlannerTest {
     void plansAreSafeAndComeToRestWhileTheNumberOfReplicasChanges() {
         for (long history = seed; history < seed + HISTORIES; history++) {
             SplittableRandom random = new SplittableRandom(history);
-            World world = new World(random, random.nextInt(1, 12));
+            PlacementWorld world = new PlacementWorld(random, random.nextInt(1, 12));
             try {
                 for (int step = 0; step < 60; step++) {
                     world.upset();
@@ -211,7 +204,7 @@ class PlacementPlannerTest {
 
     @Test
     void aLearnerTakesALostVotersPlaceAndVotersGoBackToTheirZones() {
-        World world = new World(new SplittableRandom(seed), 0);
+        PlacementWorld world = new PlacementWorld(new SplittableRandom(seed), 0);
         IntStream.range(0, 6).forEach(i -> world.put(new NodeInfo("n" + i, "", "", "", "z" + i / 2, true, false)));
         world.createIndex(12, 5);
         world.calmDown();
@@ -235,7 +228,7 @@ class PlacementPlannerTest {
 
     @Test
     void aNodeThatIsBrieflyDownKeepsItsReplicas() {
-        World world = new World(new SplittableRandom(seed), 6);
+        PlacementWorld world = new PlacementWorld(new SplittableRandom(seed), 6);
         world.createIndex(480, 2);
         world.calmDown();
         world.put(world.state.nodes().get("n2").asDown());
@@ -246,7 +239,7 @@ class PlacementPlannerTest {
 
     @Test
     void theMetadataKeepsTheVotersThatAreUp() {
-        World world = new World(new SplittableRandom(seed), 5);
+        PlacementWorld world = new PlacementWorld(new SplittableRandom(seed), 5);
         world.settle();
         List.of("n2", "n4")
                 .forEach(node -> world.put(world.state.nodes().get(node).asDown()));
@@ -263,7 +256,7 @@ class PlacementPlannerTest {
 
     @Test
     void aDrainedNodeLeavesTheMetadataOnceItHoldsNothingElse() {
-        World world = new World(new SplittableRandom(seed), 3);
+        PlacementWorld world = new PlacementWorld(new SplittableRandom(seed), 3);
         world.createIndex(3, 2);
         world.settle();
         List.of("n1", "n2")
@@ -280,7 +273,7 @@ class PlacementPlannerTest {
 
     @Test
     void foundingVotersStayWhileTheyHaveYetToJoin() {
-        World world = new World(new SplittableRandom(seed), 3);
+        PlacementWorld world = new PlacementWorld(new SplittableRandom(seed), 3);
         GroupInfo five = world.state.metadata().settledOn(List.of("n0", "n1", "n2", "n3", "n4"));
         world.state = world.state.withChanges(List.of(new GroupChange(world.state.metadata(), five)));
         assertThat(world.plan()).isEmpty();
@@ -288,7 +281,7 @@ class PlacementPlannerTest {
 
     @Test
     void onSixNodesEachNodeAndOnePartnerHoldAllOfEveryIndex() {
-        World world = new World(new SplittableRandom(seed), 6);
+        PlacementWorld world = new PlacementWorld(new SplittableRandom(seed), 6);
         List.of(480, 64, 8).forEach(shards -> world.createIndex(shards, 2));
         world.calmDown();
         for (String node : world.state.nodes().keySet()) {
@@ -301,7 +294,7 @@ class PlacementPlannerTest {
 
     @Test
     void manyIndicesShareFewSetsOfNodesAndNeedNoMove() {
-        World world = new World(new SplittableRandom(seed), 100);
+        PlacementWorld world = new PlacementWorld(new SplittableRandom(seed), 100);
         for (int index = 0; index < 40; index++) {
             world.createIndex(world.random.nextInt(1, 200), 2);
         }
@@ -320,7 +313,7 @@ class PlacementPlannerTest {
     void replicasAndVotersSpreadOverZonesAndGoBackAfterAnOutage() {
         for (long history = seed; history < seed + 30; history++) {
             SplittableRandom random = new SplittableRandom(history);
-            World world = new World(random, 0);
+            PlacementWorld world = new PlacementWorld(random, 0);
             int nodes = random.nextInt(6, 40);
             for (int i = 0; i < nodes; i++) {
                 world.put(new NodeInfo("n" + i, "", "", "", "z" + (i < 6 ? i / 2 : random.nextInt(3)), true, false));
@@ -350,8 +343,8 @@ class PlacementPlannerTest {
     }
 
     /** 48 nodes in three zones, at rest, with the large index in 96 groups. */
-    private World harborline() {
-        World world = new World(new SplittableRandom(seed), 0);
+    private PlacementWorld harborline() {
+        PlacementWorld world = new PlacementWorld(new SplittableRandom(seed), 0);
         world.growTo(48, 3);
         world.createIndex(new IndexSettings(480, 2, 1, 96));
         world.createIndex(new IndexSettings(64, 2, 1, 16));
@@ -362,7 +355,7 @@ class PlacementPlannerTest {
         return world;
     }
 
-    private void assertWholeSets(World world, int sets) {
+    private void assertWholeSets(PlacementWorld world, int sets) {
         assertThat(world.sets()).as("sets, seed %d", seed).isEqualTo(sets);
         assertThat(nodesOutsideSets(world.state.dataGroups().toList())).isZero();
         world.assertRepairedAndEven();
@@ -370,7 +363,7 @@ class PlacementPlannerTest {
 
     @Test
     void nothingMovesWhileAZoneIsAwayOrWhenItReturns() {
-        World world = harborline();
+        PlacementWorld world = harborline();
         world.inZone("z1").forEach(world::lose);
         world.settle();
         assertThat(world.state.metadata().members()).hasSize(5).allMatch(world.state::isUp);
@@ -383,7 +376,7 @@ class PlacementPlannerTest {
 
     @Test
     void theSetsFormAgainAfterAZoneWasRebuiltOnTheOthers() {
-        World world = harborline();
+        PlacementWorld world = harborline();
         world.inZone("z1").forEach(world::lose);
         world.longGone.addAll(world.gone);
         world.settle();
@@ -396,7 +389,7 @@ class PlacementPlannerTest {
     @ParameterizedTest
     @CsvSource({"51, 17", "60, 20", "96, 32"})
     void newNodesFormNewSetsAndAreTheOnlyOnesThatAreSentAnything(int nodes, int sets) {
-        World world = harborline();
+        PlacementWorld world = harborline();
         world.growTo(nodes, 3);
         world.settle();
         assertWholeSets(world, sets);
@@ -408,7 +401,7 @@ class PlacementPlannerTest {
 
     @Test
     void nodesThatJoinOneByOneWhileLeadersChangeAndIndicesAreMadeEndInWholeSets() {
-        World world = harborline();
+        PlacementWorld world = harborline();
         for (int nodes = 49; nodes <= 60; nodes++) {
             world.growTo(nodes, 3);
             for (int step = world.random.nextInt(6); step > 0; step--) {
@@ -433,7 +426,7 @@ class PlacementPlannerTest {
 
     @Test
     void aLostNodeCostsOnlyItsOwnReplicasUntilAnotherTakesItsPlace() {
-        World world = harborline();
+        PlacementWorld world = harborline();
         int held = NodeCounts.replicas(world.state.dataGroups()).get("n6");
         world.lose("n6");
         world.settle();
@@ -445,7 +438,7 @@ class PlacementPlannerTest {
 
     @Test
     void aClusterThatAnEarlierBuildScatteredHeals() {
-        World world = harborline();
+        PlacementWorld world = harborline();
         List<List<String>> zones =
                 Stream.of("z0", "z1", "z2").map(world::inZone).toList();
         world.state = world.state.withChanges(world.state
@@ -463,7 +456,7 @@ class PlacementPlannerTest {
 
     @Test
     void duringAHoldASecondLossLosesNoReplicaAndADrainIsStillCarriedOut() {
-        World world = harborline();
+        PlacementWorld world = harborline();
         world.inZone("z1").forEach(world::lose);
         world.lose("n0");
         world.settle();
@@ -484,7 +477,7 @@ class PlacementPlannerTest {
 
     @Test
     void aFourthZoneTakesTheReplicasOfOneThatIsAway() {
-        World world = new World(new SplittableRandom(seed), 0);
+        PlacementWorld world = new PlacementWorld(new SplittableRandom(seed), 0);
         world.growTo(12, 4);
         world.createIndex(48, 2);
         world.settle();
@@ -500,7 +493,7 @@ class PlacementPlannerTest {
 
     @Test
     void theLastNodesOfAZoneThatReturnsGetTheirTime() {
-        World world = harborline();
+        PlacementWorld world = harborline();
         Outages.Watch watch = new Outages.Watch(Duration.ofNanos(60));
         List<String> zone = world.inZone("z1");
         zone.subList(0, 8).forEach(world::lose);
@@ -514,7 +507,7 @@ class PlacementPlannerTest {
 
     @Test
     void votersAreChosenAmongTheLargerNodes() {
-        World world = new World(new SplittableRandom(seed), 0);
+        PlacementWorld world = new PlacementWorld(new SplittableRandom(seed), 0);
         IntStream.range(0, 200).forEach(i -> world.put(node("n" + i, new NodeTraits(i < 195 ? 1 : 8, true, true))));
         world.settle();
         assertThat(world.state.metadata().members()).containsExactlyInAnyOrder("n195", "n196", "n197", "n198", "n199");
@@ -525,7 +518,7 @@ class PlacementPlannerTest {
     void plansAmongZonesAreSafeAndANewLeaderFindsNothingToDo() {
         for (long history = seed; history < seed + HISTORIES / 4; history++) {
             SplittableRandom random = new SplittableRandom(history);
-            World world = new World(random, 0);
+            PlacementWorld world = new PlacementWorld(random, 0);
             int zones = random.nextInt(1, 6);
             try {
                 for (int step = 0; step < 40; step++) {
@@ -570,7 +563,7 @@ class PlacementPlannerTest {
     void atRestTheSetsAreDisjointButForTheRemainder() {
         for (long history = seed; history < seed + HISTORIES / 4; history++) {
             SplittableRandom random = new SplittableRandom(history);
-            World world = new World(random, 0);
+            PlacementWorld world = new PlacementWorld(random, 0);
             int zones = random.nextBoolean() ? 1 : 3;
             world.growTo(random.nextInt(3, 20), zones);
             int indices = random.nextBoolean() ? 1 : random.nextInt(2, 5);
@@ -588,251 +581,6 @@ class PlacementPlannerTest {
             assertThat(nodesOutsideSets(world.state.dataGroups().toList()))
                     .as("-Dseed=%d", history)
                     .isLessThanOrEqualTo(4L * (world.state.nodes().size() % 3));
-        }
-    }
-
-    private static final class World {
-        final RandomGenerator random;
-        final Set<String> gone = new TreeSet<>();
-        final Set<String> longGone = new TreeSet<>();
-        Destinations destinations = new Destinations();
-        /** How many replicas of indices have been sent to a node. */
-        int copies;
-
-        ClusterState state = new ClusterState(
-                1, Map.of(), Map.of(), ClusterState.EMPTY.metadata().settledOn(List.of("n0")));
-
-        World(RandomGenerator random, int nodes) {
-            this.random = random;
-            IntStream.range(0, nodes).forEach(_ -> addNode());
-        }
-
-        void addNode() {
-            put(new NodeInfo("n" + state.nodes().size(), "", "", "", "", true, false));
-        }
-
-        void put(NodeInfo node) {
-            Map<String, NodeInfo> nodes = new TreeMap<>(state.nodes());
-            nodes.put(node.name(), node);
-            state = state.withNodes(nodes);
-        }
-
-        void bringUp(NodeInfo node) {
-            gone.remove(node.name());
-            longGone.remove(node.name());
-            put(new NodeInfo(node.name(), "", "", "", node.zone(), true, node.draining(), node.traits()));
-        }
-
-        void lose(String node) {
-            put(state.nodes().get(node).asDown());
-            gone.add(node);
-        }
-
-        List<String> inZone(String zone) {
-            return state.nodes().keySet().stream()
-                    .filter(node -> state.zoneOf(node).equals(zone))
-                    .toList();
-        }
-
-        /** Adds nodes of eight cores, to each of so many zones in turn. */
-        void growTo(int nodes, int zones) {
-            for (int i = state.nodes().size(); i < nodes; i++) {
-                put(new NodeInfo("n" + i, "", "", "", "z" + i % zones, true, false, new NodeTraits(8, true, true)));
-            }
-        }
-
-        Outages outages() {
-            return new Outages(Outages.zonesMostlyDown(state, longGone), longGone);
-        }
-
-        void createIndex(int shards, int replicas) {
-            createIndex(new IndexSettings(shards, replicas, 1));
-        }
-
-        void createIndex(IndexSettings settings) {
-            if (!InitialPlacement.takers(state).isEmpty()) {
-                state = state.withIndex(new IndexInfo(
-                        "i" + state.indices().size(),
-                        new UUID(0, 0),
-                        0,
-                        false,
-                        settings,
-                        Mapping.EMPTY,
-                        InitialPlacement.groups(state, settings, random)));
-            }
-        }
-
-        void setReplicas(IndexInfo index, int replicas) {
-            state = state.withIndex(index.withSettings(index.settings().withReplicas(replicas)));
-        }
-
-        void upset() {
-            NodeInfo node = state.nodes().get("n" + random.nextInt(state.nodes().size()));
-            switch (random.nextInt(14)) {
-                case 0 -> addNode();
-                case 1, 2 -> createIndex(random.nextInt(1, random.nextBoolean() ? 4 : 500), random.nextInt(3));
-                case 3 -> put(node.asDown());
-                case 4 -> {
-                    put(node.asDown());
-                    gone.add(node.name());
-                }
-                case 5 -> put(node.withDraining(!node.draining()));
-                case 6, 7, 8, 9 -> bringUp(node);
-                default -> {}
-            }
-        }
-
-        List<GroupChange> plan() {
-            List<GroupChange> changes = PlacementPlanner.plan(
-                    state,
-                    new PlacementPlanner.Conditions(gone, outages(), Set.of(), false, Map.of(), Set.of(), Disks.SOUND),
-                    destinations,
-                    random);
-            assertThat(changes).extracting(GroupChange::from).doesNotHaveDuplicates();
-            changes.forEach(change -> assertSafe(change.from(), change.to()));
-            NodeCounts arrivals = NodeCounts.of(changes.stream()
-                    .filter(change -> change.from().started() && change.from().shardCount() > 0)
-                    .flatMap(change -> change.to().planned().stream()
-                            .filter(node -> !change.from().hosts().contains(node))));
-            assertThat(state.nodes().keySet())
-                    .allMatch(node -> arrivals.get(node) <= PlacementPlanner.MAX_ARRIVALS_PER_NODE);
-            copies += arrivals.sum(List.copyOf(state.nodes().keySet()));
-            state = state.withChanges(changes);
-            return changes;
-        }
-
-        void assertSafe(GroupInfo from, GroupInfo to) {
-            assertThat(to.target()).isNotEmpty().doesNotHaveDuplicates();
-            assertThat(to.learners().target()).doesNotHaveDuplicates().noneMatch(to.voterHosts()::contains);
-            assertThat(InitialPlacement.takers(state))
-                    .containsAll(to.planned().stream()
-                            .filter(node -> !from.hosts().contains(node))
-                            .toList());
-            if (from.started()) {
-                assertThat(to.id()).isEqualTo(from.id());
-                assertThat(to.members()).containsExactlyInAnyOrderElementsOf(from.members());
-                assertThat(to.voterHosts())
-                        .as("only a group's leader may let a replica go")
-                        .containsAll(from.voterHosts());
-                assertThat(to.learners().members()).isEqualTo(from.learners().members());
-                if (from.shardCount() > 0 && to.target().size() < from.members().size()) {
-                    assertShrinksSafely(from, to);
-                } else {
-                    long kept = from.members().stream()
-                            .filter(node -> !isDrained(node))
-                            .count();
-                    assertThat(to.target()).hasSizeGreaterThanOrEqualTo((int) Math.min(kept, 3));
-                }
-                if (from.target().size() == 1 && from.members().size() > 1) {
-                    assertThat(to.target())
-                            .as("a move to one voter is never given up")
-                            .hasSize(1);
-                }
-            } else {
-                assertThat(to.id()).isNotEqualTo(from.id());
-            }
-        }
-
-        /** Only the metadata can have a voter on such a node. */
-        boolean isDrained(String node) {
-            return state.nodes().get(node).draining() && state.dataGroups().noneMatch(group -> group.isOn(node));
-        }
-
-        void assertShrinksSafely(GroupInfo from, GroupInfo to) {
-            assertThat(to.target()).hasSize(from.members().size() - 1);
-            if (to.target().size() < from.target().size()) {
-                assertThat(from.learners().hosts()).as("learners go first").isEmpty();
-                assertThat(state.indices().values())
-                        .anyMatch(index -> index.groups().contains(from)
-                                && index.settings().voters() <= to.target().size());
-            }
-        }
-
-        /** A move can end when a majority of the members, and all the newcomers, are up. */
-        void finishMoves(double chance) {
-            state = state.withChanges(state.groups()
-                    .filter(group ->
-                            group.members().stream().filter(state::isUp).count() * 2
-                                    > group.members().size())
-                    .filter(group -> group.target().stream()
-                            .allMatch(node -> state.isUp(node)
-                                    || (group.started() && group.members().contains(node))))
-                    .filter(_ -> random.nextDouble() < chance)
-                    .map(group -> new GroupChange(group, group.settledOn(group.target())))
-                    .toList());
-            state = state.withChanges(state.dataGroups()
-                    .filter(group -> group.started()
-                            && !group.moving()
-                            && group.learners().moving())
-                    .filter(group -> group.learners().arrivals().stream().allMatch(state::isUp))
-                    .filter(_ -> random.nextDouble() < chance)
-                    .map(group -> new GroupChange(
-                            group, group.withLearners(group.learners().settled())))
-                    .toList());
-        }
-
-        void calmDown() {
-            state.nodes().values().forEach(this::bringUp);
-            while (InitialPlacement.takers(state).size() < 3) {
-                addNode();
-            }
-            settle();
-        }
-
-        long sets() {
-            return state.dataGroups()
-                    .map(group -> Set.copyOf(group.members()))
-                    .distinct()
-                    .count();
-        }
-
-        void settle() {
-            int rounds = 0;
-            do {
-                finishMoves(1);
-                assertThat(++rounds).as("rounds of planning").isLessThan(500);
-            } while (!plan().isEmpty());
-        }
-
-        void assertRepaired() {
-            List<String> takers = InitialPlacement.takers(state);
-            assertThat(state.groups())
-                    .allMatch(group -> group.started()
-                            && !group.moving()
-                            && !group.learners().moving()
-                            && takers.containsAll(group.readers()));
-            assertThat(state.metadata().members()).hasSize(InitialPlacement.votersAmong(takers.size()));
-            for (IndexInfo index : state.indices().values()) {
-                assertThat(index.groups())
-                        .allMatch(group -> group.members().size()
-                                        == index.settings().voters()
-                                && group.readers().size()
-                                        == Math.min(
-                                                takers.size(), index.settings().replicas() + 1));
-            }
-        }
-
-        void assertRepairedAndEven() {
-            assertRepaired();
-            for (IndexInfo index : state.indices().values()) {
-                assertThat(gap(NodeCounts.replicas(index.groups().stream())))
-                        .as("replicas of " + index.name())
-                        .isLessThanOrEqualTo(1);
-                NodeCounts leaders = NodeCounts.leaders(index.groups().stream());
-                assertThat(index.groups())
-                        .as("no leader has two groups more than its follower")
-                        .allMatch(group -> group.members().stream()
-                                .allMatch(node -> leaders.get(group.target().getFirst()) - leaders.get(node) <= 1));
-            }
-            assertThat(gap(NodeCounts.replicas(state.dataGroups())))
-                    .as("all replicas")
-                    .isLessThanOrEqualTo(1);
-        }
-
-        int gap(NodeCounts tally) {
-            List<Integer> counts =
-                    InitialPlacement.takers(state).stream().map(tally::get).toList();
-            return Collections.max(counts) - Collections.min(counts);
         }
     }
 }

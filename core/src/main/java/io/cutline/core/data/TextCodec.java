@@ -1,5 +1,6 @@
 package io.cutline.core.data;
 
+import io.cutline.core.expr.value.Values;
 import io.cutline.core.wire.BitPacking;
 import io.cutline.core.wire.WireIn;
 import io.cutline.core.wire.WireOut;
@@ -90,7 +91,7 @@ final class TextCodec {
                 out.writeCount(NULL);
                 continue;
             }
-            int slot = text.quickHash(row) & (lastRows.length - 1);
+            int slot = (int) Values.mix(text.quickHash(row)) & (lastRows.length - 1);
             int last = lastRows[slot];
             lastRows[slot] = row;
             boolean repeat = last < row && text.same(row, last);

@@ -1,6 +1,5 @@
 package io.cutline.core.data;
 
-import io.cutline.core.expr.value.Values;
 import java.lang.invoke.VarHandle;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -109,14 +108,14 @@ public final class Utf8Text {
         return all >= 0 ? hash : get(row).hashCode();
     }
 
-    /** Of a row's length and its first and last few bytes. It suits only a cache, where collisions cost nothing. */
-    int quickHash(int row) {
+    /** Of a row's length and its first and last few bytes, unmixed. It suits only a cache, where collisions cost nothing. */
+    long quickHash(int row) {
         int length = length(row);
         long first = (long) BitUtil.VH_LE_LONG.get(bytes, starts[row]);
         long ends = length < Long.BYTES
                 ? first & ~(-1L << (Byte.SIZE * length))
                 : 31 * first + (long) BitUtil.VH_LE_LONG.get(bytes, starts[row + 1] - Long.BYTES);
-        return (int) Values.mix(ends + length);
+        return ends + length;
     }
 
     /** A run of equal values shares one string. */
