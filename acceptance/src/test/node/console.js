@@ -341,6 +341,19 @@ async function takesNoFailureForAnEmptyList() {
   await page.unroute('**/_cat/shards?*');
 }
 
+/** The listing is made up, since a real copy does not stand still. */
+async function showsReshapes() {
+  const usual = { serving: 'old', documents: '2000', copied: '500', misfits: '0', problem: null };
+  let reshapes = [{ ...usual, index: 'parts', stage: 'copying' }, { ...usual, index: 'makers', stage: 'stopped', problem: HOSTILE }];
+  await page.route('**/_cat/reshapes?*', route => route.fulfill({ json: reshapes }));
+  await page.reload();
+  await see('#reshapes li', '500 of 2,000 documents');
+  assert.equal(await page.locator('#reshapes progress').evaluate(bar => bar.position), 0.25);
+  assert.deepEqual(await texts('#reshapes b'), [HOSTILE]);
+  reshapes = [];
+  await page.locator('#reshaping').waitFor({ state: 'hidden' });
+}
+
 /** The two listings are made up, since no test can start so many nodes. */
 async function fitsAThousandNodes() {
   const nodes = Array.from({ length: 1000 }, (_, i) => ({ name: `node${i}`, state: i === 617 ? 'down' : 'up' }));
@@ -360,7 +373,7 @@ try {
   for (const step of [opensWithAStrictPolicy, opensWithTheSchemaAndAnExample, keepsAHistory, keepsNoPasswordAndNothingForTheNextUser,
     completes, marksErrorsInPlace, keepsValuesExact, pinsACut, namesACut, pinningRunsNothing, showsNoAnswerOfAnotherCutThanThePinnedOne,
     keepsAndShowsSettings, namingIsNotCalledOffOnceItIsSent, chartsAndNeverReadsDataAsMarkup, chartsEveryRowOrSaysWhichItDoesNot,
-    drawsThePlan, cancels, showsAFailover, takesNoFailureForAnEmptyList, fitsAThousandNodes]) {
+    drawsThePlan, cancels, showsAFailover, takesNoFailureForAnEmptyList, showsReshapes, fitsAThousandNodes]) {
     console.log(step.name);
     await step();
     assert.deepEqual(faults, []);

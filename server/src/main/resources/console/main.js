@@ -10,6 +10,7 @@ import { NamedCuts } from './named.js';
 import { Pin } from './pin.js';
 import { plan } from './plan.js';
 import { showQueries } from './queries.js';
+import { showReshapes } from './reshapes.js';
 import { Schema } from './schema.js';
 import { Settings } from './settings.js';
 import { downloadCsv, table } from './table.js';
@@ -154,6 +155,12 @@ async function watchCuts() {
   return 30_000;
 }
 
+async function watchReshapes() {
+  const reshapes = await get('/_cat/reshapes?format=json');
+  showReshapes(reshapes);
+  return reshapes.length > 0 ? 1000 : 5000;
+}
+
 async function watchSchema() {
   await schema.refresh();
   if (editor.isUntouched) {
@@ -172,5 +179,6 @@ byId('csv').onclick = () => downloadCsv(answer);
 poll(watchNode, () => showCut('this node does not answer', false));
 poll(watchSchema);
 poll(watchCuts);
+poll(watchReshapes);
 setInterval(() => pin.renew(), Pin.RENEW_EVERY_MS);
 poll(watchCluster, () => byId('map').classList.add('stale'));

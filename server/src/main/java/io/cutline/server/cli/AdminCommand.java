@@ -16,8 +16,7 @@ import picocli.CommandLine.Parameters;
 /** Upkeep of a running cluster, through any node's REST port. */
 @Command(
         name = "admin",
-        description =
-                "Drains or forgets a node, takes back a deleted index, or goes on after losing replicas for good.",
+        description = "Founds or upgrades a cluster, drains a node, reshapes an index, or recovers from a loss.",
         subcommands = {AdoptCommand.class, ReshapeCommand.class})
 final class AdminCommand {
     @Option(

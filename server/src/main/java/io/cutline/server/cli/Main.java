@@ -22,15 +22,15 @@ import picocli.CommandLine.Option;
             SalvageCommand.class
         },
         footer = {
-            "  demo     Starts a cluster with sample data, and runs the example join.",
-            "  load     Loads a CSV, JSON or Parquet file into an index.",
-            "  import   Copies an index from a running OpenSearch.",
-            "  backup   Copies indices, at one cut, to a folder.",
-            "  restore  Creates indices from a backup, and checks them.",
-            "  bench    Runs the benchmark.",
-            "  check    Checks the promises while nodes fail.",
-            "  build    Builds now, and trains the JVM, so that first queries are faster.",
-            "  archive  Builds build/cutline.tar.gz, which runs wherever there is a JDK."
+            "  demo      Starts a cluster with sample data, and runs the example join.",
+            "  load      Loads a CSV, JSON or Parquet file into an index.",
+            "  import    Copies an index from a running OpenSearch.",
+            "  backup    Copies indices, at one cut, to a folder.",
+            "  restore   Creates indices from a backup, and checks them.",
+            "  bench     Runs the benchmark.",
+            "  check     Checks the promises while nodes fail.",
+            "  build     Builds now, and trains the JVM, so that first queries are faster.",
+            "  archive   Builds build/cutline.tar.gz, which runs wherever there is a JDK."
         })
 public final class Main {
     @Option(

@@ -30,7 +30,11 @@ import picocli.CommandLine.Option;
         description = "Runs one node in the foreground. A new cluster then needs `cutline admin init`, once.",
         sortOptions = false)
 final class NodeCommand implements Callable<Integer> {
-    @Option(names = "--name", required = true, description = "The node's name, unique in the cluster.")
+    @Option(
+            names = "--name",
+            paramLabel = "NAME",
+            required = true,
+            description = "The node's name, unique in the cluster.")
     String name;
 
     @Option(names = "--data", required = true, paramLabel = "DIR", description = "Its data folder.")
@@ -74,7 +78,10 @@ final class NodeCommand implements Callable<Integer> {
     @Option(names = "--sql-port", paramLabel = "PORT", description = "Default: ${DEFAULT-VALUE}.")
     int sqlPort = Layout.DEFAULT_SQL_PORT;
 
-    @Option(names = "--zone", description = "What it may fail together with. A shard's replicas go to different zones.")
+    @Option(
+            names = "--zone",
+            paramLabel = "ZONE",
+            description = "What it may fail together with. A shard's replicas go to different zones.")
     String zone = "";
 
     /**

@@ -27,6 +27,7 @@ final class ReshapeCommand implements Callable<Integer> {
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
     private static final Duration LOOK_EVERY = Duration.ofSeconds(1);
     private static final int BAR = 30;
+    private static final int MISFITS_SHOWN = 10;
 
     @CommandLine.ParentCommand
     AdminCommand admin;
@@ -81,10 +82,10 @@ final class ReshapeCommand implements Callable<Integer> {
                     || (!stage.equals("copying")
                             && now.path("will_switch").asBoolean()
                             && !now.path("misfits").isEmpty())) {
-                now.path("misfits").forEach(each -> System.err.println(each.path("_id") + ": " + each.path("reason")));
+                showMisfits(now.path("misfits"), path);
                 throw new IOException(
                         stage.equals("stopped")
-                                ? "the reshape has stopped"
+                                ? "the reshape has stopped, and the index serves as usual. To clear it: DELETE " + path
                                 : "the switch waits until those documents are changed or deleted");
             } else if (!now.path("will_switch").asBoolean()
                     && List.of("ready", "keeping").contains(stage)) {
@@ -95,11 +96,22 @@ final class ReshapeCommand implements Callable<Integer> {
         }
     }
 
+    private static void showMisfits(JsonNode misfits, String path) {
+        for (int i = 0; i < Math.min(MISFITS_SHOWN, misfits.size()); i++) {
+            System.err.println(
+                    misfits.get(i).path("_id") + ": " + misfits.get(i).path("reason"));
+        }
+        if (misfits.size() > MISFITS_SHOWN) {
+            System.err.println("GET " + path + " lists " + (misfits.size() - MISFITS_SHOWN) + " more.");
+        }
+    }
+
     private static String describe(JsonNode reshape) {
         long documents = reshape.path("documents").asLong();
         long copied = Math.min(documents, reshape.path("copied").asLong());
         String stage = reshape.path("stage").asText();
-        int filled = stage.equals("copying") ? (int) (BAR * copied / Math.max(1, documents)) : BAR;
+        int filled =
+                List.of("copying", "stopped").contains(stage) ? (int) (BAR * copied / Math.max(1, documents)) : BAR;
         return "[%s%s] %s, %,d of %,d documents%s"
                 .formatted(
                         "#".repeat(filled),

@@ -40,6 +40,7 @@ public final class ConsoleEndpoints {
             "pin.js",
             "plan.js",
             "queries.js",
+            "reshapes.js",
             "schema.js",
             "settings.js",
             "table.js",

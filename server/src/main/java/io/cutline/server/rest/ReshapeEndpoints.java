@@ -151,9 +151,9 @@ public record ReshapeEndpoints(MetadataView catalog, Reshapes reshapes, NamedCut
         request.requireNoBody();
         IndexInfo index = named(request);
         namedCuts.findThoseOf(Followers.otherName(index.name())).join();
-        // Forcing gains nothing but a way out where the index cannot show that it has every write. It is off because
-        // the
-        // hidden copy may then be the only one that has some. Use it once those are given up. See journal/reshaping.md.
+        // Forcing gains nothing but a way out where the index cannot show that it has every write.
+        // It is off because the hidden copy may then be the only one that has some. Use it once those are given up.
+        // See journal/reshaping.md.
         reshapes.discard(index, request.flag("force"));
         return Reply.of(200, Json.object().put("acknowledged", true).set("kept", layoutOf(index)));
     }
