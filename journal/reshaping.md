@@ -57,4 +57,3 @@ Its client for snapshots had a bug of its own, and gave up, so snapshots beside 
 - One node copies. It should be one for each source group, before an index of billions is reshaped.
 - Nothing checks beforehand that the disks have room, or the nodes for a second join index. Copies stop before clients' writes do.
 - A cut key from before the switch fails for the rest of its window, as it does when an alias moves.
-- The console does not show a reshape.
