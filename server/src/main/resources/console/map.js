@@ -79,7 +79,7 @@ export class ClusterMap {
     const leads = copies.filter(copy => copy.prirep === 'p').length;
     const facts = `leads ${leads} of ${copies.length}${node.cut_assembler === 'true' ? ', assembles cuts' : ''}`;
     const strips = [...Map.groupBy(copies, copy => copy.index)].map(([index, ofIndex]) =>
-      html('div', { class: ofIndex.length > 100 ? 'strip dense' : 'strip' }, html('small', { title: index }, index), html('div', {}, ofIndex.map(copy => this.#square(copy)))));
+      html('div', { class: ofIndex.length > 100 ? 'strip dense' : 'strip' }, html('small', { title: index }, index.replace('_reshape:', '↻ ')), html('div', {}, ofIndex.map(copy => this.#square(copy)))));
     return html('div', { class: `node ${node.state}`, 'data-name': node.name },
       html('h3', {}, node.name, html('span', { class: 'state' }, node.state), html('small', {}, facts)),
       strips);

@@ -8,7 +8,7 @@ export function showReshapes(reshapes) {
 }
 
 function entry({ index, stage, serving, documents, copied, misfits, problem }) {
-  const isCopying = stage === 'copying';
+  const isCopying = stage === 'copying' && Number(documents) > 0;
   const done = Math.min(copied, documents);
   const facts = isCopying ? `${done.toLocaleString('en')} of ${counted(documents, 'document')}` : `the ${serving} index serves`;
   const trouble = problem ?? (Number(misfits) > 0 && `${counted(misfits, 'document')} cannot take the new types`);

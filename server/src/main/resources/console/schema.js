@@ -58,4 +58,4 @@ export class Schema {
   }
 }
 
-const shorter = type => type.replace(/ (precision|without time zone)/, '');
+const shorter = type => type.replace(/ (precision|without time zone)/, '').replace(' with time zone', 'tz');

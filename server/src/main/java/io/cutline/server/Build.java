@@ -19,7 +19,7 @@ public final class Build implements CommandLine.IVersionProvider {
         return new String[] {
             "Cutline %s, commit %s".formatted(VERSION, commit()),
             "wire version %d, format version %d, wire levels %d to %d"
-                    .formatted(NettyTransport.WIRE_VERSION, WireLevel.NEWEST, WireLevel.OLDEST, WireLevel.NEWEST)
+                    .formatted(NettyTransport.WIRE_VERSION, WireLevel.NEWEST, WireLevel.LEAST_SHARED, WireLevel.NEWEST)
         };
     }
 }

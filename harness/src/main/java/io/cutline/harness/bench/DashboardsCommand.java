@@ -95,6 +95,9 @@ abstract class DashboardsCommand implements Callable<Integer> {
     @Option(names = "--load-only", description = "Stops after the load.")
     boolean loadOnly;
 
+    /**
+     * The other half of {@link #loadOnly}, which says when to use it.
+     */
     @Option(
             names = "--skip-load",
             description = "Carries on with the data of an earlier run of the same size and seed.")

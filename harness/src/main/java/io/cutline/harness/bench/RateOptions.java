@@ -56,6 +56,10 @@ class RateOptions {
             description = "Repeats N queries drawn from the mix by the seed, in place of fresh parameters.")
     Optional<Integer> dashboards;
 
+    /**
+     * Finds the shapes that fall off the fast paths. It is off because the targets and the earlier figures are of the
+     * usual mix. Turn it on after a change to the planner or to scans. See journal/wide-mix.md.
+     */
     @Option(names = "--wide", description = "Runs the wide mix, of what BI tools send, in place of the usual one.")
     boolean wide;
 

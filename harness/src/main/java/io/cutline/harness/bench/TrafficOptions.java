@@ -76,6 +76,10 @@ final class TrafficOptions extends RateOptions {
     @Option(names = "--progress", description = "Prints a line every ten seconds, from the start of the warm-up.")
     boolean progress;
 
+    /**
+     * Shows what joins cost when writes undo the join index's order. It is off because the targets and the earlier
+     * figures are of the usual writes. Turn it on after a change to the join index's upkeep. See journal/wide-mix.md.
+     */
     @Option(
             names = "--unkind",
             description =

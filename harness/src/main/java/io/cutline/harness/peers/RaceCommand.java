@@ -60,6 +60,10 @@ public final class RaceCommand implements Callable<Integer> {
     @Option(names = "--seed", required = true, description = "Of the rows, the queries and the writes.")
     long seed;
 
+    /**
+     * Compares the shapes that BI tools send. It is off because the targets are of the usual mix. Turn it on after a
+     * change to the planner or to scans. See journal/wide-mix.md.
+     */
     @Option(names = "--wide", description = "Runs the wide mix, and not the usual one.")
     boolean wide;
 
@@ -78,9 +82,17 @@ public final class RaceCommand implements Callable<Integer> {
             description = "So many seconds' writes come before the answers are compared. Default: 10.")
     int writeSeconds = 10;
 
+    /**
+     * Shows what the writes cost each contender. It is off because it times every query twice, and live data is never
+     * still. Turn it on to tell a slow scan from slow upkeep. See journal/wide-mix.md.
+     */
     @Option(names = "--still", description = "Also times and compares before any write.")
     boolean alsoStill;
 
+    /**
+     * Lets the next run time a peer without loading it. The time saved was not measured. It is off so that one command
+     * does a whole run. Use it to load on more cores than are timed. See journal/wide-mix.md.
+     */
     @Option(names = "--load-only", description = "Loads a peer, whose folder the next run then takes as it is.")
     boolean loadOnly;
 

@@ -40,6 +40,10 @@ final class AdoptCommand implements Callable<Integer> {
     @Option(names = "--shards", paramLabel = "N", description = "How many the index had, if the command asks.")
     Optional<Integer> shards = Optional.empty();
 
+    /**
+     * Gains an index where no replica can be shown to have every write. It is off because the index may then lack
+     * acknowledged writes. Turn it on once the nodes that the refusal names cannot be started. See journal/adopt.md.
+     */
     @Option(
             names = "--accept-data-loss",
             description =

@@ -23,6 +23,8 @@ import java.util.OptionalInt;
  */
 public record AdoptEndpoints(Adoptions adoptions) {
     private static final String WAIT = "wait_for_completion";
+
+    /** Off by default. The option of {@code cutline admin adopt} says why, and when to turn it on. */
     private static final String ACCEPT = "accept_data_loss";
 
     public void addTo(Router router) {

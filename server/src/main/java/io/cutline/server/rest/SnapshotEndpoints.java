@@ -28,7 +28,13 @@ public final class SnapshotEndpoints {
     private static final String WAIT = "wait_for_completion";
     private static final String LENIENT = "ignore_unavailable";
     private static final String EXPLAIN = "explain_cut";
+
+    /**
+     * Frees a deleted snapshot's files a day sooner. It is off because a deletion by mistake can then not be undone.
+     * Turn it on for a full repository, or for data that must be erased. See journal/bugs/n2-stale-name-destroys-a-snapshot.md.
+     */
     private static final String PURGE = "purge";
+
     private static final String DELETED = "deleted";
 
     private final Snapshots snapshots;

@@ -20,6 +20,11 @@ enum Setting {
     FRESHNESS("cutline.freshness", "refresh", Syntax.oneOf("refresh", "latest")),
     MIN_CUT("cutline.min_cut", "0", Syntax::cutId),
     CUT("cutline.cut", "", AskedCut::canonical),
+    /**
+     * Gains one cut for all the panels of a dashboard, which without it disagreed in 12 of 12 reloads. It is off
+     * because each statement then calls the metadata's voters, and reads a cut that may be a window old. Set it where
+     * a tool sends each panel on a connection of its own. See journal/cut-keys.md.
+     */
     CUT_KEY("cutline.cut_key", "", UnaryOperator.identity()),
     CUT_WINDOW("cutline.cut_window", "5s", Syntax::cutWindow),
     SIMILARITY_THRESHOLD("pg_trgm.similarity_threshold", "0.3", Syntax::fraction),

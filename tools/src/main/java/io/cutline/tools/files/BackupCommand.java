@@ -24,7 +24,10 @@ public final class BackupCommand implements Callable<Integer> {
     @Parameters(index = "1..*", arity = "1..*", paramLabel = "INDEX", description = "The indices to copy.")
     Set<String> names;
 
-    /** It is off because the backup might lack templates and views. Turn it on if the user may read only some indices. */
+    /**
+     * Gains a backup by a user who may not read every index. It is off because the backup might lack templates and
+     * views. Turn it on for such a user. See journal/bugs/n4-copies-that-lack-something-succeed.md.
+     */
     @Option(names = "--readable-only", description = "Leaves out the templates and views that this user may not see.")
     boolean readableOnly;
 

@@ -106,7 +106,10 @@ final class FileOptions {
             description = "For a row that repeats the header.")
     Optional<Fate> headerRows = Optional.empty();
 
-    /** It is off because a real total would count twice. Turn it on when the refusal names a row that is none. */
+    /**
+     * Loads a file with a row that only looks like a total. It is off because a real total would count twice. Turn it
+     * on when the refusal names a row that is none. See journal/bugs/209-load-still-doubles-or-rounds.md.
+     */
     @Option(names = "--no-totals", description = "No row is a total of the others, though one looks so.")
     boolean noTotals;
 
@@ -127,7 +130,10 @@ final class FileOptions {
                     "Lets these fields, and those inside them, have no column. _source has them. '*' is all that get none.")
     Set<String> unmapped = new HashSet<>();
 
-    /** It is off because a bulk's actions would become documents. Turn it on for documents that look like actions. */
+    /**
+     * Loads documents that look like a bulk's actions. It is off because real actions would become documents. Turn it
+     * on for such a file. See journal/bugs/n10-load-succeeds-with-less-than-the-file.md.
+     */
     @Option(
             names = "--no-actions",
             description = "Every object of the JSON is a document, and none is a bulk's action.")
