@@ -63,3 +63,33 @@ So only the wasted scans of helping threads had made up the count. It is now ass
 
 `old_survey_empties_returned_index.py` killed an only replica's node and restarted it beside a paused peer. Since bug 410 was fixed, such a replica waits for that peer, so the index never turned green.
 The node now stops cleanly, and a port that never answers keeps the survey waiting. The pause comes a second later, after the greeting that bug 500 added. The verdict is unchanged.
+
+## A hunt for races in the tests
+
+Three runs of CI in a row failed by one test of over 4,000. The last was `LastCopyTest`, which looked in `forgotten/` as soon as health was green.
+Green speaks only of a group's members, and a node that was given up sets its replica aside on a thread of its own. With that thread held for 4 s the test failed in both of two runs, with CI's message.
+Nothing was lost: each such replica was kept, in all six runs. The test now waits, and asks for the replica's `whole` mark too, where an empty folder would have done.
+
+| kind | where | mended by |
+| --- | --- | --- |
+| An effect on one node is read after a wait on another | `LastCopyTest` | waiting for the effect |
+| Ports | the queue gave reproductions 10000 up, 400 each. From the sixth at once they overlapped the 12200 to 12999 of `cluster`'s tests | beginning at 13000 |
+| A refresh succeeds though it gave up, after 5 s or on a node that is 1.5 s late | the shared loaders of `acceptance`, whose nodes are cold | `Visibility`, which asks until no shard has failed |
+| Several steps must fit a real window | `PanelsTest` gave a write and two queries 4 s | 15 s, and a second key that shows a window's end |
+| A library's default limit | Awaitility's 10 s, in some thirty waits | a minute, in `pom.xml` |
+| A limit with no slack, on shared cores | a stop on a hung disk takes 14.3 to 14.4 s, and its guard allows 15 | a bay to itself |
+| Who leads is assumed | `two_of_five_down_ends_metadata.py` needs one of n0 to n2 | restarting any other leader |
+
+Only the first was seen to fail. The others were found by reading. Single writes with `refresh=wait_for` inside tests still take its reply on trust.
+
+**What found nothing.** Each was done in a copy, on cores that carried several times CI's load.
+
+- Sleeps of up to a second in the replicas' threads, in the adoption of a state and in schedulers, over the tests of `cluster` that have nodes.
+- A patched `java.base` that sleeps for up to 15 ms, and rarely 300, around a future's dependents, before a pool's task and after an unpark. It ran under most tests with threads in the other modules.
+- Both in real nodes, with every cut 700 ms late, under the shorter classes of `acceptance.clients`.
+- The bounds that rest on a fresh seed or on chance. Those of `RandomPlansTest`, `TopGroupsTest` and `ConcurrentNumberingTest` that were printed held four times over or more. `PlacementPlannerTest` passed 2 to 71 more runs of each test that loops over seeds, and 20 to 2,000 of each other.
+
+Stopping the JVM for 0.7 to 2.6 s every 3 to 14 s failed two classes of `cluster`, and both were left as they are.
+In `SilentWitnessTest` twenty cold nodes in one starved JVM kept no leader for 20 s. In `DeletionTest` no leader of the metadata lasted much over 16 s, and by reading, each new one begins the wait for a hung node's lease afresh.
+
+**A wrong start.** The first sleeps used `parkNanos`, which swallowed a scheduler's wake-up, and no cluster formed.

@@ -25,7 +25,8 @@ PARTS = {
     "StoredFormatsTest": 3,
 }
 FAULT_CHECKS = {"FaultCheckTest", "ReshapeFaultsTest", "CatchingPlantedBugsTest"}
-SCRIPTS_THAT_CHECK_FAULTS = {"rolling_upgrade.py"}
+# A fault check, and a time limit that the product meets with half a second to spare.
+SCRIPTS_THAT_RUN_ALONE = {"rolling_upgrade.py", "sigterm_on_hung_disk_outlasts_limit.py"}
 
 UNKNOWN_UNIT, UNKNOWN_WITH_NODES = Cost(8, 2, 1.5), Cost(100, 2, 5)
 SHORT_SECONDS, BATCH_SECONDS = 10, 45
@@ -123,7 +124,7 @@ class Catalog:
         name, script = f"repro/{case}", case.split()[0]
         command = ["repro/run_all", "-j", "1", "-o", str(self.work / "repro"), "--case", case]
         job = Job(name, command, self.costs.get(name, UNKNOWN_WITH_NODES), starts_nodes=True, takes_ports=True)
-        job.alone, job.after = script in SCRIPTS_THAT_CHECK_FAULTS, [self.launcher]
+        job.alone, job.after = script in SCRIPTS_THAT_RUN_ALONE, [self.launcher]
         return job
 
 
