@@ -16,6 +16,7 @@ import io.cutline.exec.operator.Context;
 import io.cutline.exec.operator.JoinTable;
 import io.cutline.exec.operator.RowCollector;
 import io.cutline.exec.operator.Sink;
+import io.cutline.plan.algebra.Lists;
 import io.cutline.plan.logical.Plan;
 import io.cutline.plan.physical.BuildKey;
 import io.cutline.plan.physical.Estimate;
@@ -46,6 +47,9 @@ import java.util.stream.IntStream;
  *
  * <p>By numbers, a group may also be all the keys whose rows of the table have some <i>labels</i> in common, such as a name. Its bound is
  * then the sum of theirs, as {@link MemberGroups} finds it.
+ *
+ * <p>Where the groups hold only the key and its total, and every worker has named the first ones, the bounds are the answer: see
+ * {@link WholeTotals}. That saves the two rounds in which candidates are fetched and joined.
  *
  * <p>This is Cao and Wang's threshold method. A negative partial sum counts as 0, and a NULL that sorts first as infinite.
  */
@@ -213,7 +217,7 @@ final class TopGroups {
     private Outcome answer(JoinTable table, Scans scans, Context context, Sink out) {
         Memory held = context.memory();
         RowCollector bounds = new RowCollector(held);
-        run(scans, bounding(scans, scans.maxTerms(scan)), context, bounds);
+        run(scans, bounding(scans, scans.maxTerms(scan), false), context, bounds);
         Candidates candidates =
                 candidates(bounds.drain(boundsOf(inputs.getFirst().type())), scans);
         IntSummaryStatistics repeats = table.rowsOfRepeatedKeys().summaryStatistics();
@@ -239,20 +243,57 @@ final class TopGroups {
             int key = scan.spec().output().indexOf(driver.column());
             boolean repeatsMembers =
                     driver.steps().stream().anyMatch(step -> step instanceof Step.Probe other && other.pairs());
+            boolean mayBeWhole = holdsOnlyKeyAndTotal(driver);
             // Each key is bounded in one piece, so all places count as one range.
-            return LateKey.carry(bounding(scans, Integer.MAX_VALUE), key, true, _ -> 0)
+            return LateKey.carry(bounding(scans, Integer.MAX_VALUE, false), key, true, _ -> 0)
                     .filter(_ -> !repeatsMembers
                             && (groupsByKey() || (driver.table() == probe.table() && hasManyValues(driver, scans))))
                     .map(bounding -> attempt -> {
                         var run = new NumberedJoinRun(join, sorted, plan, attempt.numbered(), observer);
                         return groupsByKey()
-                                ? answer(run, bounding.steps(), scans, attempt.context(), attempt.out())
+                                ? answer(run, bounding.steps(), mayBeWhole, scans, attempt.context(), attempt.out())
                                 : answerByLabels(run, bounding.steps(), scans, attempt.context(), attempt.out());
                     });
         });
     }
 
-    private Outcome answer(NumberedJoinRun sorted, List<Step> bounding, Scans scans, Context context, Sink out) {
+    /** Whether the groups could be made from the bounds alone. Each member must be one row of the table, which adds nothing to them. */
+    private boolean holdsOnlyKeyAndTotal(NumberedSide driver) {
+        Type keyType = inputs.getFirst().type();
+        PhysicalPlan.Table table = plan.tables().get(probe.table());
+        int inputKey = (probe.tableIsLeft() ? table.types().size() : 0) + probe.keys().getFirst();
+        int tableKey = (probe.tableIsLeft() ? 0 : probe.types().size())
+                + table.keys().getFirst().column();
+        Step.Aggregate aggregate = aggregate();
+        // Equal values of other types may be spelled apart.
+        return (keyType == Type.TEXT || keyType.isInteger())
+                && driver.table() == probe.table()
+                && aggregate.calls().size() == 1
+                && (call.type() == Type.BIGINT || call.type() == Type.NUMERIC)
+                && Lists.all(
+                        aggregate.groupBy(),
+                        column -> valueBefore(pipeline.steps(), aggregateAt(), aggregate.types(), column)
+                                        instanceof Ref ref
+                                && ref.type() == keyType
+                                && (ref.index() == inputKey || ref.index() == tableKey))
+                && Lists.all(table.pipeline().steps(), step -> step instanceof Step.Project && cannotFail(step))
+                && Lists.all(pipeline.steps().subList(probeAt + 1, aggregateAt()), TopGroups::cannotFail);
+    }
+
+    private static boolean cannotFail(Step projection) {
+        return !Lists.any(((Step.Project) projection).columns(), Exprs::canFail);
+    }
+
+    private int aggregateAt() {
+        return afterProjection(pipeline.steps(), probeAt + 1);
+    }
+
+    private Step.Aggregate aggregate() {
+        return (Step.Aggregate) pipeline.steps().get(aggregateAt());
+    }
+
+    private Outcome answer(
+            NumberedJoinRun sorted, List<Step> bounding, boolean mayBeWhole, Scans scans, Context context, Sink out) {
         List<NumberedSide> sides = List.of(sorted.driver().placesOnly());
         Type keyType = inputs.getFirst().type();
         Members all = sorted.driver().key().type() == keyType
@@ -261,9 +302,16 @@ final class TopGroups {
         // Classes have no places, so their bounds come by key, with the rows counted for each of its members.
         boolean byKey = all.classes().isPresent();
         RowCollector bounds = new RowCollector(context.memory());
-        sorted.scan(sides, List.of(all), byKey ? bounding(scans, Integer.MAX_VALUE) : bounding, context, bounds);
+        boolean counted = byKey && mayBeWhole;
+        sorted.scan(
+                sides, List.of(all), byKey ? bounding(scans, Integer.MAX_VALUE, counted) : bounding, context, bounds);
+        List<Type> types = boundsOf(byKey ? keyType : Type.INTEGER);
+        Batch rows = bounds.drain(counted ? Lists.concat(types, List.of(Type.BIGINT)) : types);
+        if (counted && finishIfWhole(WholeTotals.of(rows), scans, context, out)) {
+            return JoinStrategy.DONE;
+        }
         // Each place of a key has the bound of the whole key. So a key that is joined only in part proves nothing.
-        Candidates candidates = candidates(bounds.drain(boundsOf(byKey ? keyType : Type.INTEGER)), scans);
+        Candidates candidates = candidates(rows, scans);
         Vector found = candidates.keys.column(0);
         double bound = candidates.others * MARGIN;
         RowCollector best = new RowCollector(context.memory());
@@ -272,6 +320,21 @@ final class TopGroups {
             sorted.run(List.of(few), context, best);
         }
         return finishIfProved(best.drain(sort.types()), bound, found.size(), all.size(), scans, context, out);
+    }
+
+    /** Gives the sink all its rows and says so, or gives it none. */
+    private boolean finishIfWhole(WholeTotals whole, Scans scans, Context context, Sink out) {
+        RowCollector best = new RowCollector(context.memory());
+        Sink sorting = context.open(pipeline.steps().subList(aggregateAt() + 1, sortAt + 1), best);
+        context.emit(whole.asGroups(aggregate().groupBy().size(), call.type()), sorting);
+        sorting.finish();
+        Batch rows = best.drain(sort.types());
+        boolean proved = isProved(rows, whole.others() * MARGIN);
+        if (proved) {
+            scans.note("Top groups: every worker named the first keys, and the bounds ruled out the rest");
+            finish(rows, context, out);
+        }
+        return proved;
     }
 
     /** Labels of few values make groups of many keys, whose bounds prove nothing. */
@@ -331,19 +394,26 @@ final class TopGroups {
 
     private Outcome finishIfProved(
             Batch rows, double bound, int joined, int keys, Scans scans, Context context, Sink out) {
-        boolean proved = rows.rows() == sort.keep()
-                && isAbove(rows.column(sort.keys().getFirst().column()).get(rows.rows() - 1), bound);
         String tried = String.format(Locale.ROOT, "Top groups: %,d of %,d keys were joined, and ", joined, keys);
-        if (!proved) {
+        if (!isProved(rows, bound)) {
             return new Outcome.Declined(
                     JoinMethod.Premise.GROUP_BOUNDS, tried + "then all, since the bounds did not rule out the rest");
         }
         scans.note(tried + "the bounds ruled out the rest");
+        finish(rows, context, out);
+        return JoinStrategy.DONE;
+    }
+
+    private boolean isProved(Batch sorted, double bound) {
+        return sorted.rows() == sort.keep()
+                && isAbove(sorted.column(sort.keys().getFirst().column()).get(sorted.rows() - 1), bound);
+    }
+
+    private void finish(Batch rows, Context context, Sink out) {
         Sink rest = context.open(
                 pipeline.steps().subList(sortAt + 1, pipeline.steps().size()), out);
         context.emit(rows, rest);
         rest.finish();
-        return JoinStrategy.DONE;
     }
 
     private boolean isAbove(Object sum, double bound) {
@@ -358,8 +428,12 @@ final class TopGroups {
         return scans.isForced() ? (int) sort.keep() + 2 : SPARE_GROUPS.value() + GROUPS_PER_KEPT * (int) sort.keep();
     }
 
-    /** Steps that give the keys' bounds, as {@link Step.LargestGroups} describes them. */
-    private List<Step> bounding(Scans scans, int cap) {
+    /**
+     * Steps that give the keys' bounds, as {@link Step.LargestGroups} describes them.
+     *
+     * @param counted whether a last column says how many shares of the scan have named each
+     */
+    private List<Step> bounding(Scans scans, int cap, boolean counted) {
         List<Type> types = inputs.stream().map(Expr::type).toList();
         List<Type> bounds = boundsOf(types.getFirst());
         int keep = keptByWorkers(scans);
@@ -371,11 +445,10 @@ final class TopGroups {
                 sort.keys().getFirst().nullsFirst(),
                 cap,
                 false));
+        var excess = new AggregateCall(AggregateCall.Kind.SUM, Type.DOUBLE, List.of(2), false, -1);
+        var shares = new AggregateCall(AggregateCall.Kind.COUNT, Type.BIGINT, List.of(), false, -1);
         steps.add(new Step.Aggregate(
-                Phase.WHOLE,
-                bounds,
-                List.of(0, 1),
-                List.of(new AggregateCall(AggregateCall.Kind.SUM, Type.DOUBLE, List.of(2), false, -1))));
+                Phase.WHOLE, bounds, List.of(0, 1), counted ? List.of(excess, shares) : List.of(excess)));
         return steps;
     }
 

@@ -26,8 +26,10 @@ public final class LargestGroupsOperator extends Operator {
     /** @param shared the places whose sums count several times */
     public LargestGroupsOperator(Step.LargestGroups step, SharedKeys shared, Context context, Sink next) {
         super(next);
-        this.shared = shared;
+        this.shared = step.byPlace() ? shared : SharedKeys.NONE;
         this.step = step;
+        // A share whose sums were all negligible must be counted too.
+        seenRanges.set(0, !step.byPlace());
         memory = context.memory().part();
         states = new RowCollector(memory);
     }

@@ -194,7 +194,7 @@ public sealed interface Step {
     /**
      * Bounds each key's sum over any share of the rows. It gives a key, a range and a double. The {@code keep} largest sums are
      * given by how far they exceed a threshold, which no other sum does and which is never negative. The threshold itself is
-     * given under the key NULL, once for each range that has keys.
+     * given under the key NULL, once for each range of places that has keys, or else always once.
      *
      * @param sums one sum of integers, or count, by the first column
      * @param nullsFirst whether a sum of NULL counts as infinite, or else as 0
