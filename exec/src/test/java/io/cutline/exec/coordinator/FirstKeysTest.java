@@ -114,7 +114,9 @@ class FirstKeysTest {
         write("orders", IntStream.range(0, ORDERS), _ -> order());
         Plan odd = new Plan.Filter(suppliers(2), Exprs.compare(Op.GT, new Expr.Ref(1, Type.INTEGER), new Expr.Literal(Type.INTEGER, 0L)));
 
-        assertThat(check(firstKeys(odd, Plans.COUNT, 1))).doesNotContain(NAMED_BY_ALL);
+        for (int limit = 1; limit <= 6; limit++) {
+            assertThat(check(firstKeys(odd, Plans.COUNT, limit))).doesNotContain(NAMED_BY_ALL);
+        }
         cluster.awaitIdle();
     }
 
