@@ -261,7 +261,8 @@ final class TopGroups {
     private boolean holdsOnlyKeyAndTotal(NumberedSide driver) {
         Type keyType = inputs.getFirst().type();
         PhysicalPlan.Table table = plan.tables().get(probe.table());
-        int inputKey = (probe.tableIsLeft() ? table.types().size() : 0) + probe.keys().getFirst();
+        int inputKey =
+                (probe.tableIsLeft() ? table.types().size() : 0) + probe.keys().getFirst();
         int tableKey = (probe.tableIsLeft() ? 0 : probe.types().size())
                 + table.keys().getFirst().column();
         Step.Aggregate aggregate = aggregate();

@@ -112,7 +112,8 @@ class FirstKeysTest {
         start(Branching.FLAT, false);
         write("suppliers", IntStream.range(0, KEYS), id -> List.of("k" + id, id % 2L));
         write("orders", IntStream.range(0, ORDERS), _ -> order());
-        Plan odd = new Plan.Filter(suppliers(2), Exprs.compare(Op.GT, new Expr.Ref(1, Type.INTEGER), new Expr.Literal(Type.INTEGER, 0L)));
+        Plan odd = new Plan.Filter(
+                suppliers(2), Exprs.compare(Op.GT, new Expr.Ref(1, Type.INTEGER), new Expr.Literal(Type.INTEGER, 0L)));
 
         for (int limit = 1; limit <= 6; limit++) {
             assertThat(check(firstKeys(odd, Plans.COUNT, limit))).doesNotContain(NAMED_BY_ALL);
@@ -147,7 +148,8 @@ class FirstKeysTest {
 
     /** By the key of either side. */
     private Plan firstKeys(Plan suppliers, AggregateCall call, long limit) {
-        Plan orders = new Plan.Scan("orders", Lists.map(Plans.MAPPING.fields(), Mapping.Field::column), Expr.TRUE, List.of(0, 1));
+        Plan orders = new Plan.Scan(
+                "orders", Lists.map(Plans.MAPPING.fields(), Mapping.Field::column), Expr.TRUE, List.of(0, 1));
         return new Plan.Sort(
                 new Plan.Aggregate(
                         Plans.join(Plan.Join.Kind.INNER, orders, suppliers),
