@@ -12,6 +12,7 @@ import os
 import random
 import re
 import shutil
+import threading
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -20,7 +21,7 @@ from typing import Any
 from lib.postgres import Postgres
 from lib.promise_lab import Http, Lab, Pg, PgError, enter, now, say, spawn
 from lib.shop_judge import Answer, faults_among, faults_in_postgres, load_versions
-from lib.shop_queries import fill, panel
+from lib.shop_queries import class_panel, fill, panel
 from lib.shop_writes import FIELDS, Shop, Writer, skewed
 from lib.verdict import end
 
@@ -32,7 +33,9 @@ parser.add_argument("--sales", type=int, default=20_000)
 parser.add_argument("--stores", type=int, default=1_500)
 parser.add_argument("--panels", type=int, default=30, help="how many are in use at a time")
 parser.add_argument("--calm", type=int, default=30, help="seconds before the faults, and a third of that after each")
-parser.add_argument("--faults", default="kill,reload,restart,pause,forget,partition,wipe", help="or upgrade, or none")
+parser.add_argument(
+    "--faults", default="kill,reload,restart,pause,forget,partition,wipe", help="or burst, upgrade or none"
+)
 parser.add_argument("--mode", default="on", help="of cutline.projections and cutline.key_numbers")
 parser.add_argument("--knobs", default="", help="seeds that turn the nodes' thresholds, one for each, with commas")
 parser.add_argument("--opts", default="", help="flags for the nodes' JVMs, as --opts='-D...'")
@@ -40,9 +43,11 @@ parser.add_argument("--earlier", help="begins on this built checkout, for the fa
 parser.add_argument(
     "--windows", action="store_true", help="joins a few days of sales, which lie by time, to many stores"
 )
+parser.add_argument("--classes", action="store_true", help="draws only panels that suit sets of classes")
 parser.add_argument("--postgres", help="the folder of PostgreSQL's programs, which then judges in place of SQLite")
 parser.add_argument("--most-judged", type=int, default=6_000)
 args = parser.parse_args()
+draw = class_panel if args.classes else panel
 
 enter()
 lot = random.Random(args.seed)
@@ -58,11 +63,12 @@ writers = {
     "people": Writer(shop, "people", 2, f"{args.seed}b"),
     "stores": Writer(shop, "stores", 3, f"{args.seed}c", "stores_3"),
 }
-panels = [panel(lot, args.windows) for _ in range(args.panels)]
+panels = [draw(lot, args.windows) for _ in range(args.panels)]
 answers: list[Answer] = []
 failures: list[tuple[float, float, int, str]] = []
 victims: list[tuple[float, float, int]] = []
 named: list[str] = []
+bursting = threading.Event()
 running = True
 
 
@@ -80,6 +86,9 @@ def keep_writing(table: str, usual: int) -> None:
     dice = random.Random(f"{args.seed}{table}")
     while running:
         writer, luck = writers[table], dice.random()
+        if table == "stores" and bursting.is_set():
+            writer.change(4000)
+            continue
         if luck < 0.01:
             writer.empty_a_class()
         elif luck < 0.013:
@@ -110,7 +119,7 @@ def over_http(link: Http, dice: random.Random, text: str) -> Answer | str:
 def keep_asking(node: int) -> None:
     dice, link, session = random.Random(f"{args.seed}n{node}"), Http(lab, node), None
     while running:
-        began, text = now(), panels[skewed(dice, len(panels))] if dice.random() < 0.85 else panel(dice, args.windows)
+        began, text = now(), panels[skewed(dice, len(panels))] if dice.random() < 0.85 else draw(dice, args.windows)
         if dice.random() < 0.7:
             outcome = over_http(link, dice, text)
         else:
@@ -127,7 +136,7 @@ def keep_asking(node: int) -> None:
             failures.append((began, now(), node, outcome))
             time.sleep(0.3)
         if dice.random() < 0.005:
-            panels[dice.randrange(len(panels))] = panel(dice, args.windows)
+            panels[dice.randrange(len(panels))] = draw(dice, args.windows)
 
 
 def keep_following(table: str, path: str) -> None:
@@ -194,6 +203,13 @@ def reload(_: int) -> None:
     writers["stores"] = new
 
 
+def burst(_: int) -> None:
+    """The stores change as fast as they can."""
+    bursting.set()
+    time.sleep(12)
+    bursting.clear()
+
+
 def upgrade(victim: int) -> None:
     lab.product = latest_build
     restart(victim)
@@ -215,6 +231,7 @@ FAULTS: dict[str, Callable[[int], object]] = {
     "pause": pause,
     "partition": partition,
     "reload": reload,
+    "burst": burst,
     "upgrade": upgrade,
 }
 
@@ -234,7 +251,7 @@ for turn, name in enumerate(name for name in args.faults.split(",") if name != "
     if lab.green() is None:
         failures.append((now(), now(), -1, f"not well after {name}: {lab.trouble}"))
         break
-    victims.append((began, now(), victim))
+    victims += [(began, now(), victim)] * (name != "burst")
     if turn % 3 == 2:
         name_a_cut()
     time.sleep(args.calm / 3)

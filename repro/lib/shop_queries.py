@@ -133,6 +133,30 @@ def panel(lot: random.Random, windows: bool = False) -> str:
     )
 
 
+def class_panel(lot: random.Random, windows: bool = False) -> str:
+    """One that asks only for a few small columns of the stores, so that nearly all go by classes."""
+
+    def one(choices: str) -> str:
+        return lot.choice(choices.split(";"))
+
+    stores = one(
+        "true; s.live; s.zone <> {zone}; s.live IS NOT TRUE" + "; s.zone = {zone}; s.kind = {kind}" * (not windows)
+    )
+    sales = one(OF_FEW_DAYS if windows else "true; o.at >= {at}; o.at >= {at}; o.state = {state}")
+    key, sums = one("o.code = s.code; o.code = s.code; o.num = s.num"), one("sum(o.cents); max(o.cents); sum(o.qty)")
+    return lot.choice(
+        [
+            f"SELECT {one('s.kind; s.zone; o.state')}, count(*), {sums} FROM sales o {one(';;LEFT')} JOIN stores s"
+            f" ON {key} AND {stores} WHERE {sales} GROUP BY 1",
+        ]
+        * 3
+        + [
+            f"SELECT count(*), {sums} FROM sales o WHERE {sales}"
+            f" AND {one(';NOT')} EXISTS (SELECT 1 FROM stores s WHERE {key} AND {stores})"
+        ]
+    )
+
+
 def literal(value: Any) -> str:
     return "'" + value.replace("'", "''") + "'" if isinstance(value, str) else str(value)
 
