@@ -51,9 +51,25 @@ Both runs had `--no-timing` and the light load of the tests, on a machine with 2
 In seed 3 the failures that were shown were of other indices, whose cuts were over 30 s old, and the nodes logged pauses of up to 1.5 s. So starvation is the likely cause, but no run without reshapes has shown that.
 Its client for snapshots had a bug of its own, and gave up, so snapshots beside a switch are untested. So are real losses of power, and a loss of metadata on real nodes.
 
+## Timed on `standard`
+
+Three runs of 7f302f4d, beside 300 joins and 20,000 writes a second, with [these raw lines](../results/reshape-standard.txt). Each doubles the shards and groups, changes a type, and reverts, first for orders and then for suppliers. No answer was checked, and no node was killed.
+
+| | must | measured |
+| --- | --- | --- |
+| failed joins and bulks | none | none |
+| the longest wait of a write | 1 s | 0.16 to 0.21 s |
+| the copy of 4 million orders | 2 minutes | 31 to 34 s, and 48 to 54 s until the switch |
+| disk | the new index and its merges | 2.2 GB became 6.2 to 6.3, with the logs of both |
+| the joins' p99, from 23 to 29 ms | at most doubles | **63 to 87 ms** for orders, and **120 to 311** in the shorter phases |
+
+The p99 is missed. Its figures fit one wait of 0.3 to 0.45 s at each switch, for all the joins that arrive in it: about 100 joins, which are 3% of a short phase and 0.6% of the long one. That is about as long as the next cut takes.
+We infer this from the percentiles, and did not look at single joins. The mend would be to answer from the old index until a cut has the new one.
+At this speed, one copying node would need nine hours for 4 billion orders.
+
 ## What is left
 
-- **Nothing has been timed,** and no index of more than about a hundred documents has been reshaped by these checks. `repro/checks/time_reshape.py` is meant to time `standard` beside its load, but has never run. So the warming of a large join index is untried too.
+- No index above `standard` has been reshaped, and the checks under faults used about a hundred documents.
 - One node copies. It should be one for each source group, before an index of billions is reshaped.
 - Nothing checks beforehand that the disks have room, or the nodes for a second join index. Copies stop before clients' writes do.
 - A cut key from before the switch fails for the rest of its window, as it does when an alias moves.
