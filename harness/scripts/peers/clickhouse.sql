@@ -73,9 +73,9 @@ WHERE o.k IN (SELECT k FROM s_category WHERE category = $1 AND verified) GROUP B
 -- buyer:
 SELECT o.id, o.status, s.name, s.rating FROM o_buyer o LEFT JOIN s_hash s ON o.k = s.k WHERE buyer_id = $1 AND created_at >= $2;
 -- search:
-SELECT sum(n), sum(cents) FROM o_sum o JOIN (SELECT k FROM s_word WHERE word = $1) s ON o.k = s.k WHERE o.k IN (SELECT k FROM s_word WHERE word = $1);
+SELECT sum(n), if(sum(n) = 0, NULL, sum(cents)) FROM o_sum o JOIN (SELECT k FROM s_word WHERE word = $1) s ON o.k = s.k WHERE o.k IN (SELECT k FROM s_word WHERE word = $1);
 -- live_search:
-SELECT count(), sum(amount_cents) FROM o_key o JOIN (SELECT k FROM s_word WHERE word = $1) s ON o.k = s.k
+SELECT count(), sumOrNull(amount_cents) FROM o_key o JOIN (SELECT k FROM s_word WHERE word = $1) s ON o.k = s.k
 WHERE status != 'cancelled' AND indexHint(o.k IN (SELECT k FROM s_word WHERE word = $1));
 -- threeway:
 SELECT b.region, count(), sum(amount_cents) FROM o_key o JOIN (SELECT k, id FROM s_country WHERE country = $1 AND rating >= $2) s ON o.k = s.k JOIN (SELECT buyer_id, region FROM buyers WHERE tier = $3) b ON o.buyer_id = b.buyer_id

@@ -33,11 +33,10 @@ import java.util.stream.Stream;
  */
 final class Race {
     private static final int WRITES_A_SECOND = 20_000;
-    private static final int CHECKED_QUERIES = 5;
     private static final Pattern DECIMAL = Pattern.compile("-?\\d+\\.\\d+(E\\d+)?");
 
     /**
-     * @param queries how many of each kind are timed
+     * @param queries how many of each kind are compared, and timed
      * @param writeSeconds how many seconds' writes come before the last check. They go on for longer if the timing does, unchecked
      */
     record Settings(int cores, int queries, Duration warmUp, int writeSeconds, boolean alsoStill) {}
@@ -170,8 +169,7 @@ final class Race {
     }
 
     private void check(String phase) {
-        List<Query> checked = new ArrayList<>();
-        queries.values().forEach(list -> checked.addAll(list.subList(0, Math.min(list.size(), CHECKED_QUERIES))));
+        List<Query> checked = queries.values().stream().flatMap(List::stream).toList();
         askEach(i -> i < checked.size(), (client, i) -> {
             List<List<String>> rows = new ArrayList<>();
             QueryKind kind = checked.get(i).kind();
