@@ -75,6 +75,9 @@ public final class CodeSet {
 
     /** Writes the rows from {@code from} up to {@code to} whose codes are in the set, and counts them. NULL is ignored. */
     public int select(Codes column, int from, int to, int[] rows) {
+        if (codes.length == 1 && column.comparesPacked()) {
+            return column.selectEqual(codes[0], from, to, rows);
+        }
         long[] read = new long[Math.min(to - from, ROWS_AT_ONCE)];
         int count = 0;
         for (int first = from; first < to; first += read.length) {

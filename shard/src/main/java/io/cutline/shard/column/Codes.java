@@ -140,6 +140,17 @@ public final class Codes implements CodeReader {
         }
     }
 
+    /** Whether {@link #selectEqual} may be called. */
+    boolean comparesPacked() {
+        return packed != null && !byBlock && packed.isNarrow();
+    }
+
+    /** As {@link CodeSet#select} for one code, without unpacking the rows. */
+    int selectEqual(long code, int from, int to, int[] rows) {
+        boolean isPossible = min <= code && code <= max && packing.decode(packing.atMost(code)) == code;
+        return isPossible ? packed.selectEqual(packing.atMost(code), from, to, rows) : 0;
+    }
+
     /** As {@link #read}, for {@code count} rows in a row. */
     public void readFrom(int first, int count, long[] into) {
         if (packed == null) {

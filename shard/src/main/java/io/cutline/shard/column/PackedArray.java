@@ -90,6 +90,37 @@ final class PackedArray {
         }
     }
 
+    /** Whether one load reads eight numbers, as {@link #selectEqual} needs. */
+    boolean isNarrow() {
+        return bits > 0 && bits <= Byte.SIZE;
+    }
+
+    /** Writes the indexes from {@code from} up to {@code to} that have this number, and counts them. It compares eight at once. */
+    int selectEqual(long number, int from, int to, int[] into) {
+        long ones = 0;
+        for (int i = 0; i < Byte.SIZE; i++) {
+            ones |= 1L << (i * bits);
+        }
+        long tops = ones << (bits - 1);
+        long rest = tops - ones;
+        int count = 0;
+        for (int first = from & -Long.SIZE; first < to; first += Long.SIZE) {
+            int some = Math.min(Long.SIZE, to - first);
+            long equal = 0;
+            for (int i = 0, at = first / Byte.SIZE * bits; i < some; i += Byte.SIZE, at += bits) {
+                long word = onHeap != null ? (long) BitUtil.VH_LE_LONG.get(onHeap, at) : offHeap.getLong(at);
+                long differs = word ^ number * ones;
+                // Any lower bit that differs carries into its number's top bit.
+                equal |= Long.compress(~((differs & rest) + rest | differs), tops) << i;
+            }
+            equal &= (first < from ? -1L << from : -1L) & -1L >>> (Long.SIZE - some);
+            for (; equal != 0; equal &= equal - 1) {
+                into[count++] = first + Long.numberOfTrailingZeros(equal);
+            }
+        }
+        return count;
+    }
+
     PackedArray offHeap(OffHeapCache cache) {
         return onHeap == null ? this : new PackedArray(bits, null, cache.put(onHeap));
     }

@@ -51,6 +51,31 @@ class PackingTest {
     }
 
     @Test
+    void oneCodeIsFoundInNarrowColumnsWithoutUnpackingThem() {
+        OffHeapCache offHeap = new OffHeapCache(MemoryPool.alone(MemoryUse.OFF_HEAP_COLUMNS, 1 << 30));
+        int narrow = 0;
+        for (int round = 0; round < 3000; round++) {
+            long step = random.nextInt(1, 4);
+            int values = random.nextInt(1, 2 << random.nextInt(9)) + 1;
+            IntToLongFunction few = _ -> step * random.nextInt(values) - 7;
+            Codes.Builder builder = column(random.nextInt(1, 400), round % 4 == 0 ? anyValues() : few, round % 3);
+            Codes plain = builder.build();
+            Codes packed = random.nextBoolean() ? builder.pack() : builder.pack().offHeap(offHeap);
+            long code = plain.get(random.nextInt(plain.size())) + (round % 5 == 0 ? random.nextInt(-2, 3) : 0);
+            int from = random.nextInt(plain.size());
+            int to = random.nextInt(from, plain.size()) + 1;
+            int[] rows = new int[to - from];
+            int count = packed.keepByNull(false, rows, new CodeSet(new long[] {code}).select(packed, from, to, rows));
+            assertThat(IntStream.of(rows).limit(count).toArray())
+                    .isEqualTo(IntStream.range(from, to)
+                            .filter(row -> !plain.isNull(row) && plain.get(row) == code)
+                            .toArray());
+            narrow += packed.comparesPacked() ? 1 : 0;
+        }
+        assertThat(narrow).isGreaterThan(1000);
+    }
+
+    @Test
     void theUsualColumnsAreShort() {
         long day = 86_400_000;
         assertThat(bitsPerRow(row -> row)).as("sequence numbers").isLessThan(9);
