@@ -27,6 +27,7 @@ Every entry is listed below by subject, with the earlier or more basic ones firs
 - [One message a cut on each edge](one-beat-a-cut.md). *Partly reversed: with [gates](gates.md) a cut takes two.*
 - [Several queries at one cut, and a cut by its id](cuts-by-id.md)
 - [Named cuts](named-cuts.md)
+- [Joins by numbers at a named cut](joins-at-named-cuts.md)
 - [An alias is resolved as of the cut](aliases-at-the-cut.md)
 
 ## Planning a join

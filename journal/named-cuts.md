@@ -90,7 +90,7 @@ Builds for a named cut also give way to other queries, which those of the node's
 A node with 250 million orders needs 1 GB for the hashes alone, and builds whatever does not fit again for each batch of keys. By arithmetic that is minutes for 2 million keys. It was not run.
 
 **What stands between that and the join index** (K31). On all of `slice`, with a heap of 6 GB on a busy machine, a warm `spend` at a named cut took 140 to 180 CPU-ms, and 1.8 to 4 s after a minute without one, which empties the cache.
-The warm profile is flat: the suppliers' scan, the Bloom filter, the table of keys, and the collector have 10 to 20% each. So trimming cannot reach what a frozen copy costs a peer. By reading the code, it takes three things together, none of which was built:
+The warm profile is flat: the suppliers' scan, the Bloom filter, the table of keys, and the collector have 10 to 20% each. So trimming cannot reach what a frozen copy costs a peer. By reading the code, the live index would take three things together. None was built, and a named cut got [an index of its own](joins-at-named-cuts.md) instead:
 
 - Runs must keep the ended rows that a pin sees, and hide those born after it. An index that is built after the pin must read the archives too.
 - The origins must give classes at the pin. A worker's log of classes reaches back seconds, and a numbering no further than its epoch, so the changed keys must come from comparing the two states. An hour changes 6% of the suppliers, and a month all of them.

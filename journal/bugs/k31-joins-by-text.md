@@ -31,4 +31,4 @@ That is about a real node's heap for each order, but its segments are as large a
 
 **What failed.** With only the 12%, and the join index's keys in 43% of the pool, some of four or six such joins at once got 429, and the join of everything did after 93 s. With the 18% all were answered.
 
-**Left.** A join at a named cut read its large segments whole for each batch of keys. It now gets one Bloom filter, and `repro/fixed/named_cut_reads_all_for_each_batch.py` counts under one visit for each order. It [still uses no join index](../class-sets.md#tried-or-planned-and-dropped). Nothing was run at real size.
+**Left.** A join at a named cut read its large segments whole for each batch of keys. It now gets one Bloom filter, and `repro/fixed/named_cut_reads_all_for_each_batch.py` counts under one visit for each order. It later got [a join index of its own](../joins-at-named-cuts.md), where that fits. Nothing was run at real size.

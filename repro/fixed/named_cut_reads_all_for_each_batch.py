@@ -17,7 +17,8 @@ with Cluster(1, "1g") as c:
     c.load("suppliers", 500, lambda i: {"k": f"s{i}"})
     c.load("orders", ORDERS, lambda i: {"k": f"s{i % 50_000}"})
     must("name a cut", c.call(0, "PUT", "/_cuts/then", {"indices": ["orders", "suppliers"]}))
-    query = "SELECT count(*) FROM orders JOIN suppliers USING (k)"
+    # With the id, it goes by its keys and not by the cut's join index.
+    query = "SELECT max(orders._id) FROM orders JOIN suppliers USING (k)"
     visited = 0
     # Only a merge makes a large segment, and that comes some time after the load.
     until = time.time() + 150

@@ -6,8 +6,11 @@ import java.util.UUID;
 
 /** What one replica keeps for its {@link Pins}. Thread-safe. */
 public interface ShardPins {
-    /** Only {@link ShardStore#pinnedScanner} can read it. It is ready only if this very pin is fixed at that number. */
+    /** Only {@link ShardStore#pinnedScanner} and {@link ShardStore#pinnedJoins} can read it. It is ready only if this very pin is fixed at that number. */
     Shard.Opened openReader(UUID pin, long seqNo);
+
+    /** Whether the replica is open, and has this very pin fixed at that number. */
+    boolean isFixed(UUID pin, long seqNo);
 
     /**
      * Whether this replica has applied a hold, and has every row that it needs, also after a crash. That is in doubt only for a hold

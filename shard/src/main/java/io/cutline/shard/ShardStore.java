@@ -3,6 +3,7 @@ package io.cutline.shard;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Mapping;
 import io.cutline.shard.join.JoinIndices;
+import io.cutline.shard.join.PinnedJoins;
 import io.cutline.shard.numbering.Numberings;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -46,6 +47,10 @@ public interface ShardStore extends AutoCloseable {
 
     default JoinIndices joinIndices() {
         return JoinIndices.NONE;
+    }
+
+    default PinnedJoins pinnedJoins() {
+        return PinnedJoins.NONE;
     }
 
     @Override

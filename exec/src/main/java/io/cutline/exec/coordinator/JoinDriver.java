@@ -85,7 +85,9 @@ record JoinDriver(Scans scans) {
                 if (method.readsNumbers()) {
                     numbered.markServed();
                     scans.coordinator().counters().byNumbers().increment();
-                    scans.coordinator().tries().noteServed(scans.query().plan());
+                    if (!scans.isAtPin()) {
+                        scans.coordinator().tries().noteServed(scans.query().plan());
+                    }
                 }
                 return outcome;
             } catch (NumberedScans.Declined e) {
@@ -97,7 +99,7 @@ record JoinDriver(Scans scans) {
                 }
                 if (!isWorthWaiting(pauseMillis)) {
                     scans.coordinator().counters().declined().increment();
-                    if (pauseMillis == FIRST_PAUSE_MILLIS && !scans.isForced()) {
+                    if (pauseMillis == FIRST_PAUSE_MILLIS && !scans.isForced() && !scans.isAtPin()) {
                         scans.coordinator().tries().noteDeclined(scans.query().plan());
                     }
                     return new Outcome.Declined(
@@ -110,8 +112,10 @@ record JoinDriver(Scans scans) {
         }
     }
 
+    /** At a named cut, a node declines only what it cannot build. */
     private boolean isWorthWaiting(long pauseMillis) {
-        return pauseMillis * DOCUMENTS_PER_PAUSED_MILLI.value() <= scans.mostDocumentsOfAWorker()
+        return !scans.isAtPin()
+                && pauseMillis * DOCUMENTS_PER_PAUSED_MILLI.value() <= scans.mostDocumentsOfAWorker()
                 && 2 * pauseMillis <= scans.query().patienceMillis() / PATIENCE_PER_PAUSES;
     }
 }

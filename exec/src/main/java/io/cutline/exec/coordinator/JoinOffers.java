@@ -46,7 +46,9 @@ final class JoinOffers {
         return switch (method) {
             case BY_NUMBERS_IN_PARTS -> numbered.flatMap(join -> JoinInParts.of(runner, pipeline, join));
             case TOP_GROUPS_BY_NUMBERS ->
-                numbered.flatMap(_ -> top).flatMap(groups -> groups.byNumbers(scans, runner.observer()));
+                numbered.filter(_ -> scans.mayNumber())
+                        .flatMap(_ -> top)
+                        .flatMap(groups -> groups.byNumbers(scans, runner.observer()));
             case BY_NUMBERS ->
                 numbered.map(join -> certain(
                         attempt -> new NumberedJoinRun(join, pipeline, plan, attempt.numbered(), runner.observer())

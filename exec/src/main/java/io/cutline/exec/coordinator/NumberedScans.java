@@ -131,6 +131,7 @@ final class NumberedScans {
     /** As {@link ClassTries#demandOf}. */
     private int demandOf(ClassTries.Kind kind) {
         if (!mayTryClasses
+                || scans.isAtPin()
                 || !WireLevel.allows(9)
                 || !scans.coordinator().host().store().joinIndices().takesClasses()
                 || Chance.NO_CLASSES.isForced()) {

@@ -55,7 +55,7 @@ final class PreparedPlans {
     record Variant(PreparedPlan prepared, Choices choices) implements Entry {}
 
     /** @param sizes a character for each counted scan */
-    private record Key(long statement, boolean mayNumber, boolean alwaysFilter, String sizes) {}
+    private record Key(long statement, boolean mayNumber, boolean mayNumberAtPin, boolean alwaysFilter, String sizes) {}
 
     /** A scan whose size the planner asks for. */
     private record Counted(int scan, Estimate first, long seqNo) {}
@@ -139,7 +139,8 @@ final class PreparedPlans {
             scans.noteDocuments(scan.index(), first.documents());
             sizes[i] = sizeOf(scans.hasParameters(scan) ? scans.estimate(scan) : first);
         }
-        Key key = new Key(statement.id, scans.mayNumber(), scans.alwaysFilters(), new String(sizes));
+        Key key = new Key(
+                statement.id, scans.mayNumber(), scans.mayNumberAtPin(), scans.alwaysFilters(), new String(sizes));
         if (sizes.length == statement.counted.size() && kept.get(key).orElse(null) instanceof Variant variant) {
             reused.increment();
             return scans.planner(variant);

@@ -140,6 +140,7 @@ public final class QueryEngine implements Engine, AutoCloseable {
         KeyLookupService spellers = new KeyLookupService(host.transport(), host.catalog(), questions, host.newestCut());
         spellers.serve(host.shards(), host.store().numberings(), cpu);
         host.store().joinIndices().learnFrom(spellers);
+        host.store().pinnedJoins().learnFrom(spellers);
         new ReplicaWarmer(
                         host.transport(),
                         host.catalog(),

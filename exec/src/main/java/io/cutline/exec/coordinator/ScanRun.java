@@ -44,8 +44,6 @@ final class ScanRun {
     /** So many rows of a table are read in order from the start, since they are unlikely to fit in a page. */
     private static final Knob MANY_ROWS = new Knob("scan_run.many_rows", 100_000, 4);
 
-    private static final Knob MANY_PINNED_DOCUMENTS = new Knob("scan_run.many_pinned_documents", 1_000_000, 16);
-
     /** To fetch a row and join it here takes about as long as to send a table that takes so many bytes in memory. */
     private static final int BYTES_PER_FETCHED_ROW = 24;
 
@@ -179,11 +177,7 @@ final class ScanRun {
 
     /** At a named cut, large segments have no postings. So a Bloom filter takes one pass over them, and a list one for each of its batches. */
     private boolean readsAllForEachBatch() {
-        if (scans.query().cut().name().isEmpty()) {
-            return false;
-        }
-        KeySet.Receivers receivers = scans.receiversOf(scan);
-        return receivers.documents() / receivers.workers() >= MANY_PINNED_DOCUMENTS.value()
+        return scans.isLargeAtPin(scan)
                 && scan.keys().stream()
                         .noneMatch(
                                 key -> scan.spec().columns().get(key.column()).isId());

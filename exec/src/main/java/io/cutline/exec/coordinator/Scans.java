@@ -6,7 +6,9 @@ import io.cutline.core.cpu.Task;
 import io.cutline.core.data.Column;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.knob.Chance;
+import io.cutline.core.knob.Knob;
 import io.cutline.core.memory.Memory;
+import io.cutline.core.wire.WireLevel;
 import io.cutline.exec.Engine;
 import io.cutline.exec.Execution;
 import io.cutline.exec.exchange.ExchangeManager;
@@ -38,6 +40,7 @@ import io.cutline.plan.physical.ShardCursor;
 import io.cutline.plan.physical.Step;
 import io.cutline.shard.ScanSpec;
 import io.cutline.shard.join.Origin;
+import io.cutline.shard.join.PinnedJoins;
 import io.cutline.shard.numbering.NumberSet;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -67,6 +70,8 @@ final class Scans implements PhysicalPlanner.Counts {
     private static final long MOST_BYTES_SENT = 1L << 30;
     /** Every worker holds what is sent, for all the coordinators at once, and cannot spill it. */
     private static final int SHARE_SENT = 6;
+
+    private static final Knob MANY_PINNED_DOCUMENTS = new Knob("scans.many_pinned_documents", 1_000_000, 16);
 
     private static final long MOST_UNCHARGED_PLAN_BYTES = 8 << 10;
 
@@ -279,6 +284,11 @@ final class Scans implements PhysicalPlanner.Counts {
 
     /** Empty if the pipeline's keys are better sent as they are. */
     Optional<NumberedJoin> numbered(PhysicalPlan plan, Pipeline pipeline) {
+        if (mayNumberAtPin()) {
+            return NumberedJoin.ofOneSide(plan, pipeline, this)
+                    .filter(join ->
+                            PinnedJoins.canJoin(join.scan().spec()) && (isForced() || isLargeAtPin(join.scan())));
+        }
         return mayNumber() ? NumberedJoin.of(plan, pipeline, this) : Optional.empty();
     }
 
@@ -536,12 +546,32 @@ final class Scans implements PhysicalPlanner.Counts {
         note("Numbers were not tried, since they had been declined and another query was trying them");
     }
 
-    /** A session that says how keys are to travel means the keys themselves. No numbers are kept for a named cut. */
+    /** In all the ways that there are. A named cut has only {@linkplain #mayNumberAtPin one}, which no plan counts on. */
     @Override
     public boolean mayNumber() {
+        return allowsNumbers() && !isAtPin();
+    }
+
+    /** Whether {@link #numbered} may offer a join to the {@link PinnedJoins}. A node of an earlier level has none, and would not know it. */
+    boolean mayNumberAtPin() {
+        return isAtPin() && allowsNumbers() && WireLevel.allows(9);
+    }
+
+    boolean isAtPin() {
+        return query.cut().name().isPresent();
+    }
+
+    /** Whether a scan at a named cut reads segments that have no postings there. */
+    boolean isLargeAtPin(Pipeline.Scan scan) {
+        return isAtPin()
+                && scan.estimate().map(Estimate::documents).orElse(0.0) / workers(scan.index())
+                        >= MANY_PINNED_DOCUMENTS.value();
+    }
+
+    /** A session that says how keys are to travel means the keys themselves. */
+    private boolean allowsNumbers() {
         return !lowMemory
                 && !withoutNumbers
-                && query.cut().name().isEmpty()
                 && coordinator.settings().numbering() != KeyNumbering.OFF
                 && query.dynamicFilterMode() == Engine.DynamicFilterMode.AUTO;
     }

@@ -21,6 +21,7 @@ import io.cutline.shard.ScanSpec;
 import io.cutline.shard.Scanner;
 import io.cutline.shard.ShardStore;
 import io.cutline.shard.join.IndexJoin;
+import io.cutline.shard.join.JoinIndices;
 import io.cutline.shard.join.JoinScanner;
 import io.cutline.shard.join.Readiness;
 import io.cutline.shard.numbering.NumberScanner;
@@ -44,6 +45,7 @@ final class OpenFragment {
     private final Memory memory;
     private final Memory earlierScanners;
     private final ShardStore store;
+    private final Optional<JoinIndices> atPin;
     private final Optional<SortKey> firstSortKey;
     private final CappedScan capped;
     private final MisfitCheck misfitCheck;
@@ -63,6 +65,7 @@ final class OpenFragment {
         this.memory = memory;
         earlierScanners = memory.part();
         this.store = store;
+        atPin = fragment.target().pin().map(pin -> store.pinnedJoins().joinIndices(pin));
         firstSortKey = fragment.firstSortKey();
         misfitCheck = call.program().misfitCheck(fragment);
         fragment.bound().ifPresent(given -> tighten(given.value()));
@@ -232,17 +235,24 @@ final class OpenFragment {
     synchronized JoinScanner joinScanner(List<IndexJoin> joins) {
         if (joinScanner == null) {
             joinScanner = CpuScheduler.keepingCore(
-                    () -> store.joinIndices().scanner(fragment.target().index(), wholeScan(), joins, memory));
+                    () -> joinIndices().scanner(fragment.target().index(), wholeScan(), joins, memory));
         }
         return joinScanner;
     }
 
+    private JoinIndices joinIndices() {
+        return atPin.orElseGet(store::joinIndices);
+    }
+
     Numberings numberings() {
-        return store.numberings();
+        return fragment.target()
+                .pin()
+                .map(pin -> store.pinnedJoins().numberings(pin))
+                .orElseGet(store::numberings);
     }
 
     NumberScanner numberScanner(Column key) {
-        return store.numberings().scanner(fragment.target().index(), key, wholeScan());
+        return numberings().scanner(fragment.target().index(), key, wholeScan());
     }
 
     /** For the rows that have one value in a column. */
@@ -278,10 +288,10 @@ final class OpenFragment {
     }
 
     boolean isWarming() {
-        return readiness().isWarming(fragment.target().index());
+        return store.joinIndices().readiness().isWarming(fragment.target().index());
     }
 
     Readiness readiness() {
-        return store.joinIndices().readiness();
+        return joinIndices().readiness();
     }
 }

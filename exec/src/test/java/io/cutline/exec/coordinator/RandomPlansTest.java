@@ -293,7 +293,7 @@ public class RandomPlansTest {
     }
 
     /** Gives the analysis of the run. */
-    private static String check(Engine engine, Engine.Query query, Reference reference, String name) {
+    static String check(Engine engine, Engine.Query query, Reference reference, String name) {
         List<List<Object>> expected;
         try {
             expected = reference.run(query.plan());

@@ -294,6 +294,22 @@ public class TestCluster implements AutoCloseable {
         return new Cut(1, numbers);
     }
 
+    /** Pins everything written so far, on every replica. */
+    synchronized Cut nameCut() throws IOException {
+        UUID pin = UUID.randomUUID();
+        Shard.Stamp stamp = new Shard.Stamp(logIndex++, 1, 0);
+        List<Write> entries = List.of(
+                new Write.Pinning(pin, Write.Pinning.Step.HOLD), new Write.Pinning(pin, Write.Pinning.Step.FIX));
+        for (IndexInfo index : indices.values()) {
+            for (var replica : shards.entrySet()) {
+                if (replica.getKey().index().equals(index.uuid())) {
+                    replica.getValue().apply(stamp, index.mapping(), entries);
+                }
+            }
+        }
+        return new Cut(1, cut().indices(), 0, List.of(), Optional.of(new Cut.Name("named", pin)));
+    }
+
     Transport transport(String node) {
         return nodes.get(node).host().transport();
     }

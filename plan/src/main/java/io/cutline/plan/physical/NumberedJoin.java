@@ -87,20 +87,29 @@ public record NumberedJoin(
 
     /** Empty unless that is possible, and likely to pay. */
     public static Optional<NumberedJoin> of(PhysicalPlan plan, Pipeline pipeline, PhysicalPlanner.Counts facts) {
+        return of(plan, pipeline, facts, MOST_SIDES);
+    }
+
+    /** The same, with the other tables left as they are. */
+    public static Optional<NumberedJoin> ofOneSide(PhysicalPlan plan, Pipeline pipeline, PhysicalPlanner.Counts facts) {
+        return of(plan, pipeline, facts, 1);
+    }
+
+    private static Optional<NumberedJoin> of(
+            PhysicalPlan plan, Pipeline pipeline, PhysicalPlanner.Counts facts, int mostSides) {
         if (!(pipeline.source() instanceof Pipeline.Scan scan) || scan.keys().isEmpty() || !isWhole(scan, facts)) {
             return Optional.empty();
         }
-        return onSingleKeys(plan, pipeline, facts)
+        return onSingleKeys(plan, pipeline, facts, mostSides)
                 .or(() -> CompositeKey.narrowings(plan, pipeline)
-                        .flatMap(one ->
-                                onSingleKeys(one.plan(), one.pipeline(), facts)
-                                        .filter(join -> join.numbers(one.table()))
-                                        .stream())
+                        .flatMap(one -> onSingleKeys(one.plan(), one.pipeline(), facts, mostSides)
+                                .filter(join -> join.numbers(one.table()))
+                                .stream())
                         .findFirst());
     }
 
     private static Optional<NumberedJoin> onSingleKeys(
-            PhysicalPlan plan, Pipeline pipeline, PhysicalPlanner.Counts facts) {
+            PhysicalPlan plan, Pipeline pipeline, PhysicalPlanner.Counts facts, int mostSides) {
         var scan = (Pipeline.Scan) pipeline.source();
         List<Step> steps = pipeline.steps();
         List<Candidate> possible = IntStream.range(0, Math.min(steps.size(), MOST_STEPS_BEFORE))
@@ -122,7 +131,7 @@ public record NumberedJoin(
                 .filter(side -> facts.isForced()
                         || (side.rows >= Costs.LOOKED_UP_KEYS
                                 && isNearlyUnique(side.origin, side.key(), side.rows, facts)))
-                .limit(MOST_SIDES - 1)
+                .limit(mostSides - 1L)
                 .forEach(chosen::add);
         return facts.isForced() || pays(plan, scan, chosen, facts)
                 ? new TagRewrite(plan, scan, steps, streams).joining(chosen)

@@ -69,6 +69,11 @@ public final class Dictionary implements TextDictionary {
         this.roomBytes = roomBytes;
     }
 
+    /** One that belongs to no field, and that its owner charges for. */
+    public static Dictionary within(long mostBytes) {
+        return new Dictionary(new AtomicLong(mostBytes));
+    }
+
     /** A join index needs all its keys. So their dictionary may take this much whatever the others hold, which must then give way. */
     void entitleTo(long mostBytes) {
         entitledBytes = mostBytes;

@@ -108,7 +108,8 @@ public record KeysByNumber(NumberingName name, int from, int[] lengths, byte[] b
         return keys;
     }
 
-    static BytesRef ofCode(long code) {
+    /** How a key that is not text is spelled. */
+    public static BytesRef ofCode(long code) {
         BytesRef key = new BytesRef(new byte[Long.BYTES]);
         BitUtil.VH_LE_LONG.set(key.bytes, 0, code);
         return key;

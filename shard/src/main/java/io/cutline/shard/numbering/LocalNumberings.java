@@ -10,6 +10,7 @@ import io.cutline.shard.ShardReader;
 import io.cutline.shard.Write;
 import io.cutline.shard.column.ColumnCache;
 import io.cutline.shard.join.ClassSource;
+import io.cutline.shard.join.PinnedJoins;
 import io.cutline.shard.part.LiveShard;
 import io.cutline.shard.part.PartsReader;
 import io.cutline.shard.scan.PartScan;
@@ -50,6 +51,7 @@ public final class LocalNumberings implements Numberings {
     private final OriginClasses classes = new OriginClasses(this);
 
     private volatile long nextLineTick;
+    private volatile PinnedJoins pinned = PinnedJoins.NONE;
 
     private record Keyed<T>(T owner, Column key) {}
 
@@ -256,7 +258,14 @@ public final class LocalNumberings implements Numberings {
 
     @Override
     public Optional<KeysByNumber> spell(Shard shard, NumberingName name, int from, int to) {
-        return read(shard, name, numbering -> Optional.of(numbering.spell(from, to)));
+        return name.isAtPin()
+                ? pinned.spell(shard, name, from, to)
+                : read(shard, name, numbering -> Optional.of(numbering.spell(from, to)));
+    }
+
+    /** Other nodes ask for a pin's keys as they do for any. */
+    public void spellPinsThrough(PinnedJoins joins) {
+        pinned = joins;
     }
 
     @Override

@@ -108,7 +108,7 @@ public record InRanges(SharedField field, long[] lows, long[] highs) implements 
     }
 
     /** 1 or 0: the borrow of an unsigned subtraction. The compiler would make a comparison a branch, which is often mispredicted. */
-    private static int exceeds(long distance, long width) {
+    public static int exceeds(long distance, long width) {
         return (int) (((~width & distance) | (~(width ^ distance) & (width - distance))) >>> 63);
     }
 

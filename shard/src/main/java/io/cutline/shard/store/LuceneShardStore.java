@@ -21,6 +21,7 @@ import io.cutline.shard.memory.ReadAhead;
 import io.cutline.shard.numbering.EpochFiles;
 import io.cutline.shard.numbering.LocalNumberings;
 import io.cutline.shard.part.PartsReader;
+import io.cutline.shard.pinned.LocalPinnedJoins;
 import io.cutline.shard.scan.ColumnScanner;
 import io.cutline.shard.scan.ElementScanner;
 import io.cutline.shard.scan.PinnedScanner;
@@ -47,6 +48,7 @@ public final class LuceneShardStore implements ShardStore {
     private final IOFunction<Path, Directory> disk;
     private final Background background;
     private final JoinIndexProvider projections;
+    private final LocalPinnedJoins pinnedJoins;
     private final EarlierDates earlierDates;
     private final AtomicBoolean maintaining = new AtomicBoolean();
     private final Set<LuceneShard> shards = ConcurrentHashMap.newKeySet();
@@ -105,6 +107,13 @@ public final class LuceneShardStore implements ShardStore {
                 background,
                 this::checkTerms,
                 nanoTime));
+        pinnedJoins = new LocalPinnedJoins(
+                limits.pool().child(MemoryUse.SEGMENTS),
+                cache,
+                workshop.pinnedReads()::cache,
+                background::warm,
+                this::checkTerms);
+        workshop.numberings().spellPinsThrough(pinnedJoins);
         this.disk = disk;
         this.background = background;
         earlierDates = new EarlierDates(this, shards, background);
@@ -197,6 +206,11 @@ public final class LuceneShardStore implements ShardStore {
         return projections.joinIndices();
     }
 
+    @Override
+    public LocalPinnedJoins pinnedJoins() {
+        return pinnedJoins;
+    }
+
     public EarlierDates earlierDates() {
         return earlierDates;
     }
@@ -264,7 +278,7 @@ public final class LuceneShardStore implements ShardStore {
     private void maintainCaches() {
         try {
             workshop.cache().tidy();
-
+            pinnedJoins.maintain();
             workshop.numberings().maintain();
             projections.maintain();
             Set<UUID> speculated = workshop.cache().speculatedIndices();

@@ -80,6 +80,11 @@ final class StoredPins implements ShardPins {
         return ready ? new Shard.Opened.Ready(new PartsReader(shard, seqNo, parts, release)) : GONE;
     }
 
+    @Override
+    public boolean isFixed(UUID pin, long seqNo) {
+        return !shard.isClosed() && isFixed(state.progress(), pin, seqNo);
+    }
+
     private static boolean isFixed(Progress progress, UUID pin, long seqNo) {
         return progress.pins()
                 .find(pin)

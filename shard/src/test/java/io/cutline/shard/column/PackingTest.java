@@ -60,7 +60,8 @@ class PackingTest {
             IntToLongFunction few = _ -> step * random.nextInt(values) - 7;
             Codes.Builder builder = column(random.nextInt(1, 400), round % 4 == 0 ? anyValues() : few, round % 3);
             Codes plain = builder.build();
-            Codes packed = random.nextBoolean() ? builder.pack() : builder.pack().offHeap(offHeap);
+            Codes packed =
+                    random.nextBoolean() ? builder.pack() : builder.pack().offHeap(offHeap);
             long code = plain.get(random.nextInt(plain.size())) + (round % 5 == 0 ? random.nextInt(-2, 3) : 0);
             int from = random.nextInt(plain.size());
             int to = random.nextInt(from, plain.size()) + 1;
