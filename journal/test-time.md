@@ -76,7 +76,7 @@ Nothing was lost: each such replica was kept, in all six runs. The test now wait
 | Ports | the queue gave reproductions 10000 up, 400 each. From the sixth at once they overlapped the 12200 to 12999 of `cluster`'s tests | beginning at 13000 |
 | A refresh succeeds though it gave up, after 5 s or on a node that is 1.5 s late | the shared loaders of `acceptance`, whose nodes are cold | `Visibility`, which asks until no shard has failed |
 | Several steps must fit a real window | `PanelsTest` gave a write and two queries 4 s | 15 s, and a second key that shows a window's end |
-| A library's default limit | Awaitility's 10 s, in some thirty waits | a minute, in `pom.xml` |
+| A library's default limit | Awaitility's 10 s, in some thirty waits | 40 s, in `pom.xml`. A minute was tried first, but the product's own 60 s timers could then have ended some waits |
 | A limit with no slack, on shared cores | a stop on a hung disk takes 14.3 to 14.4 s, and its guard allows 15 | a bay to itself |
 | Who leads is assumed | `two_of_five_down_ends_metadata.py` needs one of n0 to n2 | restarting any other leader |
 
@@ -85,7 +85,7 @@ Only the first was seen to fail. The others were found by reading. Single writes
 **What found nothing.** Each was done in a copy, on cores that carried several times CI's load.
 
 - Sleeps of up to a second in the replicas' threads, in the adoption of a state and in schedulers, over the tests of `cluster` that have nodes.
-- A patched `java.base` that sleeps for up to 15 ms, and rarely 300, around a future's dependents, before a pool's task and after an unpark. It ran under most tests with threads in the other modules.
+- A patched `java.base` that sleeps for up to 15 ms, and rarely 300, around a future's dependents, before a pool's task and after an unpark. It ran under most tests with threads in the other modules. Another made threads start up to 300 ms late.
 - Both in real nodes, with every cut 700 ms late, under the shorter classes of `acceptance.clients`.
 - The bounds that rest on a fresh seed or on chance. Those of `RandomPlansTest`, `TopGroupsTest` and `ConcurrentNumberingTest` that were printed held four times over or more. `PlacementPlannerTest` passed 2 to 71 more runs of each test that loops over seeds, and 20 to 2,000 of each other.
 

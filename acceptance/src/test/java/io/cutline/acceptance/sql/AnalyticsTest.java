@@ -10,6 +10,7 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -117,7 +118,9 @@ class AnalyticsTest {
                         .hasFieldOrPropertyWithValue("SQLState", "57014");
             }
         }
-        await().until(() ->
-                twins.rest().get("/metrics").body().contains("\ncutline_memory_bytes{use=\"queries\"} 0.0"));
+        // Less than a scan's own timeout, which could end its work too.
+        await().atMost(Duration.ofSeconds(14))
+                .until(() ->
+                        twins.rest().get("/metrics").body().contains("\ncutline_memory_bytes{use=\"queries\"} 0.0"));
     }
 }
