@@ -44,6 +44,7 @@ parser.add_argument(
     "--windows", action="store_true", help="joins a few days of sales, which lie by time, to many stores"
 )
 parser.add_argument("--classes", action="store_true", help="draws only panels that suit sets of classes")
+parser.add_argument("--named", type=int, default=1, help="requests at named cuts, for nine others over HTTP")
 parser.add_argument("--postgres", help="the folder of PostgreSQL's programs, which then judges in place of SQLite")
 parser.add_argument("--most-judged", type=int, default=6_000)
 args = parser.parse_args()
@@ -101,7 +102,7 @@ def keep_writing(table: str, usual: int) -> None:
 def over_http(link: Http, dice: random.Random, text: str) -> Answer | str:
     query, params = fill(text, dice, binds=dice.random() < 0.6)
     request: dict[str, Any] = {"query": query, "params": params, "explain_cut": True}
-    how = dice.choice(["new"] * 6 + ["latest", "old", "old", "named"])
+    how = dice.choice(["new"] * 6 + ["latest", "old", "old"] + ["named"] * args.named)
     recent = [a for a in answers[-400:] if now() - a.seconds < 15 and not a.how.endswith(("named", "feed"))]
     recent = [a for a in recent if all((table in a.query) >= (table in query) for table in FIELDS)]
     if how == "latest":
@@ -252,7 +253,7 @@ for turn, name in enumerate(name for name in args.faults.split(",") if name != "
         failures.append((now(), now(), -1, f"not well after {name}: {lab.trouble}"))
         break
     victims += [(began, now(), victim)] * (name != "burst")
-    if turn % 3 == 2:
+    if turn % 3 == 2 or args.named > 1:
         name_a_cut()
     time.sleep(args.calm / 3)
 running = False
