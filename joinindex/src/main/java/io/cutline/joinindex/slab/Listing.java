@@ -110,7 +110,7 @@ final class Listing {
             if (first[slot] != KeyClasses.SEVERAL) {
                 if (found[slot] == address && !unlisted.containsKey(id)) {
                     last = first[slot];
-                    list(id, address, last);
+                    cells[slab].list(slot, last, false);
                     done.set(id);
                 }
                 continue;

@@ -47,11 +47,15 @@ record ClassFeed(ShardNumberings shard, Column key, List<Column> columns) {
         IntArrayList runs = new IntArrayList();
         IntArrayList firstSlots = new IntArrayList();
         int last = Tail.NONE;
+        // Of the slots in the last one's word, those that have its class. Neighbours mostly do.
+        long alike = 0;
         for (int start = from; start < to; start += NUMBERS_AT_ONCE) {
             int[] numbers = IntStream.range(start, Math.min(to, start + NUMBERS_AT_ONCE))
                     .toArray();
             for (int slot : numbering.slotsOfNumbers(numbers, seen)) {
-                if (runs.isEmpty() || !haveOneClass(last, slot, columns)) {
+                boolean isAlike = slot >>> 6 == last >>> 6 && (alike >>> slot & 1) != 0;
+                alike = isAlike ? alike : alikeIn(slot, columns);
+                if (!isAlike && (runs.isEmpty() || !haveOneClass(last, slot, columns))) {
                     runs.add(slot == Tail.NONE ? ~0 : 0);
                     if (slot != Tail.NONE) {
                         firstSlots.add(slot);
@@ -64,6 +68,15 @@ record ClassFeed(ShardNumberings shard, Column key, List<Column> columns) {
         Extent extent = new Extent(
                 numbering.name(), seen.count(), seen.digests()[seen.count() - seen.sorted()], Optional.empty());
         return new ClassPage(extent, seqNo, from, runs.toArray(), ClassRows.of(columns, firstSlots.toArray()));
+    }
+
+    /** The slots of its word that have the class of this one. None if it is {@link Tail#NONE}. */
+    private static long alikeIn(int slot, List<Ordered> columns) {
+        long alike = slot == Tail.NONE ? 0 : -1;
+        for (int at = 0; alike != 0 && at < columns.size(); at++) {
+            alike &= columns.get(at).planes().sameAs(slot);
+        }
+        return alike;
     }
 
     private static boolean haveOneClass(int slot, int other, List<Ordered> columns) {
