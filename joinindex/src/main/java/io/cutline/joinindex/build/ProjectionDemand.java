@@ -380,12 +380,14 @@ final class ProjectionDemand {
         }
     }
 
-    /** Has it take what was saved, and build the rest at once. */
+    /** Has it take what was saved, and build the rest at once, unless that is all its rows and their classes are yet to come. */
     void start(Crew crew, Runnable takeSaved) {
         alone(() -> {
             keeper.attempt(ProjectionMaintainer.Step.RESTORE, takeSaved);
+            boolean awaitsClasses =
+                    keeper.projection().isEmpty() && learner.follower().isStarting();
             work(
-                    keeper.lacksRows(workshop.shardsOf(index, key)),
+                    !awaitsClasses && keeper.lacksRows(workshop.shardsOf(index, key)),
                     Projection::laggingSeqNo,
                     Math.min(MOST_THREADS, crew.threads()));
         });

@@ -421,7 +421,9 @@ public final class Projections implements AutoCloseable {
                 .flatMap(demand -> Stream.concat(Stream.of(demand.learner), demand.wanted.links().stream()))
                 .collect(Collectors.toSet());
         learners.values().removeIf(learner -> isOrphan(learner) || !learner.maintain(needed.contains(learner)));
-        learners.values().forEach(learner -> learner.follower().maintain());
+        if (source != null) {
+            learners.values().forEach(learner -> learner.follower().maintain());
+        }
         learners.values().stream()
                 .collect(Collectors.groupingBy(
                         KeyTranslator::field, Collectors.summingLong(KeyTranslator::numbersInUse)))

@@ -200,6 +200,7 @@ final class Restore implements AutoCloseable {
                 throw new CancellationException();
             }
             numberings.get(learners.size()).forEach(learner::remember);
+            learnt.classes().ifPresent(classes -> learner.follower().resume(classes.history(), classes.columns()));
             learners.add(learner);
         }
         List<ProjectionDemand> demands = new ArrayList<>();

@@ -106,7 +106,7 @@ final class Save implements AutoCloseable {
         }
         List<SavedIndex.Learnt> learnt = new ArrayList<>();
         for (KeyTranslator learner : learners) {
-            learnt.add(write(learner));
+            learnt.add(write(learner, demands.stream().anyMatch(ProjectionDemand::isLarge)));
         }
         UUID mark = UUID.randomUUID();
         int[] numbers = shards.stream()
@@ -273,7 +273,7 @@ final class Save implements AutoCloseable {
                 slabs);
     }
 
-    private SavedIndex.Learnt write(KeyTranslator learner) throws IOException {
+    private SavedIndex.Learnt write(KeyTranslator learner, boolean withClasses) throws IOException {
         List<SavedIndex.Numbers> numberings = new ArrayList<>();
         for (LearntNumbers numbers : learner.current()) {
             int sorted = numbers.name().sorted();
@@ -298,7 +298,11 @@ final class Save implements AutoCloseable {
                         codes.identity,
                         codes.size(),
                         (piece, out) -> blobs.put(MemorySegment.ofArray(codes.codes(piece.from(), piece.to())), out));
-        return new SavedIndex.Learnt(learner.field().column(), learner.origin(), pieces, numberings);
+        Optional<SavedIndex.Classes> classes = learner.follower()
+                .subject()
+                .filter(_ -> withClasses)
+                .map(subject -> new SavedIndex.Classes(subject.history(), subject.columns()));
+        return new SavedIndex.Learnt(learner.field().column(), learner.origin(), pieces, numberings, classes);
     }
 
     private List<SavedIndex.Keywords> writeDictionaries(List<KeyTranslator> learners) throws IOException {

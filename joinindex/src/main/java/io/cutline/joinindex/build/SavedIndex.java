@@ -1,6 +1,8 @@
 package io.cutline.joinindex.build;
 
 import io.cutline.core.data.Column;
+import io.cutline.core.wire.Added;
+import io.cutline.core.wire.Since;
 import io.cutline.joinindex.slab.SavedSlab;
 import io.cutline.shard.join.Origin;
 import io.cutline.shard.numbering.NumberingName;
@@ -18,8 +20,20 @@ public record SavedIndex(UUID mark, int[] shards, List<Keywords> dictionaries, L
     /** A field's dictionary, in pieces. */
     public record Keywords(Column column, int size, List<String> pieces) {}
 
-    /** @param codes the pieces of the keys' own dictionary, unless they are text */
-    public record Learnt(Column column, Origin origin, List<String> codes, List<Numbers> numberings) {}
+    /**
+     * @param codes the pieces of the keys' own dictionary, unless they are text
+     * @param classes empty unless a large join index went by any
+     */
+    public record Learnt(
+            Column column,
+            Origin origin,
+            List<String> codes,
+            List<Numbers> numberings,
+            @Since(9) @Added(tag = 0, skippable = true) Optional<Classes> classes) {}
+
+    /** Which classes to ask the origin for. Their members are not saved. */
+    @Since(9)
+    public record Classes(int history, List<Column> columns) {}
 
     /** @param later has the digests too */
     public record Numbers(NumberingName name, String sorted, String later) {}

@@ -43,6 +43,9 @@ public final class ClassFollower {
     /** A table that has been replaced is kept until no layout has used it for so long. */
     private static final int TICKS_OF_REPLACED = 10;
 
+    /** After a start, it waits so long for a cut at which to load the classes that it had. */
+    private static final int TICKS_TO_RESUME = 60;
+
     /** What it needs of its node. */
     public interface Host {
         ClassSource source();
@@ -74,6 +77,11 @@ public final class ClassFollower {
 
     private volatile long replacedUsedAtTick;
 
+    /** What it followed before its node started. Null once it has any classes, or has given those up. */
+    private volatile ClassSource.Subject resumed;
+
+    private long resumedAtTick;
+
     /** The latest that has been heard of since the last load began, if any has. A load needs recent sequence numbers. */
     private ClassDemand.Point newest;
 
@@ -101,10 +109,26 @@ public final class ClassFollower {
         return Optional.ofNullable(current).map(TablePoller::table);
     }
 
+    /** What it follows, or is about to follow again. */
+    public Optional<ClassSource.Subject> subject() {
+        return Optional.ofNullable(current)
+                .map(poller -> poller.table().subject())
+                .or(() -> Optional.ofNullable(resumed));
+    }
+
+    /** Has it load these classes without waiting for sets. The first few would ask for only some of the columns that rows lie by. */
+    public synchronized void resume(int history, List<Column> columns) {
+        resumed = new ClassSource.Subject(origin, history, columns);
+        resumedAtTick = host.tick();
+    }
+
     /** Whether the classes that rows should first lie by are about to come. */
     public synchronized boolean isStarting() {
         return firstLoadsLeft > 0
-                && (loading != null || isLoadWanted() || (current == null && host.tick() < nextLoadTick));
+                && (loading != null
+                        || resumed != null
+                        || isLoadWanted()
+                        || (current == null && host.tick() < nextLoadTick));
     }
 
     private boolean isLoadWanted() {
@@ -236,11 +260,21 @@ public final class ClassFollower {
         pollers()
                 .forEach(poller ->
                         poller.maintain(host.source().newestCut(poller.table().subject())));
-        maintainChoice();
+        maintainChoice(
+                Optional.ofNullable(resumed).flatMap(subject -> host.source().newestCut(subject)));
     }
 
-    private synchronized void maintainChoice() {
+    /** @param cutToResume of the history that it followed before */
+    private synchronized void maintainChoice(Optional<long[]> cutToResume) {
         demand.advance();
+        if (loading == null && (firstLoadsLeft == 0 || host.tick() - resumedAtTick > TICKS_TO_RESUME)) {
+            resumed = null;
+        }
+        if (resumed != null && loading == null && host.tick() >= nextLoadTick) {
+            cutToResume.ifPresent(cut -> {
+                var _ = beginLoad(new ClassDemand.Point(resumed.history(), cut, cut), resumed.columns());
+            });
+        }
         if (current != null && current.table().isBroken()) {
             current = null;
             noteFailure();
@@ -319,9 +353,10 @@ public final class ClassFollower {
         if (newest != null) {
             noteCut(current, newest);
         }
-        if (!isLoadWanted() || newest.writes() < MANY_WRITES) {
+        if (table.get().subject().equals(resumed) || !isLoadWanted() || newest.writes() < MANY_WRITES) {
             firstLoadsLeft = 0;
         }
+        resumed = null;
     }
 
     private void noteFailure() {

@@ -77,6 +77,31 @@ class ClassFollowerTest {
         assertThat(follower.classes()).isEmpty();
     }
 
+    @Test
+    void afterAStartItLoadsOnceByTheColumnsThatItHadWhateverTheFirstSetsAskFor() {
+        follower.resume(0, List.of(new Column("land", Type.TEXT), new Column("trade", Type.TEXT)));
+        ask(1, "trade");
+        for (int second = 0; second < 10; second++) {
+            assertThat(follower.isStarting()).isEqualTo(second < 2);
+            passSecond();
+            ask(1, second % 2 == 0 ? "land" : "trade");
+        }
+
+        assertThat(loaded).containsExactly(List.of("land", "trade"));
+    }
+
+    @Test
+    void itGivesUpTheClassesOfAnEarlierHistory() {
+        follower.resume(7, List.of(new Column("land", Type.TEXT)));
+        for (int second = 0; follower.isStarting(); second++) {
+            assertThat(second).isLessThan(100);
+            passSecond();
+        }
+
+        assertThat(loaded).isEmpty();
+        assertThat(follower.subject()).isEmpty();
+    }
+
     private final class Node implements ClassFollower.Host, ClassSource {
         private final NumberingName name = new NumberingName(ORIGIN.index(), 0, "key", 1, 0, 0);
 
@@ -87,6 +112,11 @@ class ClassFollowerTest {
             var none = new ClassRows(Collections.nCopies(width, List.of()), Collections.nCopies(width, new int[0]));
             var page = new ClassPage(new Extent(name, 0, 0, Optional.empty()), SEQ_NOS[0], 0, new int[0], none);
             return CompletableFuture.completedFuture(List.of(down ? Optional.empty() : Optional.of(page)));
+        }
+
+        @Override
+        public Optional<long[]> newestCut(Subject subject) {
+            return Optional.of(SEQ_NOS).filter(_ -> subject.history() == 0);
         }
 
         @Override
