@@ -73,6 +73,9 @@ final class KeyLookupService implements NumberSource {
     private static final Knob MANY_NUMBERS = new Knob("spellers.many_numbers", 1 << 18, 64);
     private static final int LEAST_IN_ANSWER = 256;
 
+    /** An answer of changes may be so many times as long. Each costs its replica a look at every shard, and joins wait for them all. */
+    private static final int WRITES_PER_NUMBER = 4;
+
     private final Transport transport;
     private final MetadataView catalog;
     private final Questions questions;
@@ -114,7 +117,7 @@ final class KeyLookupService implements NumberSource {
 
     /** The shards share a limit on their writes, since the answer has one connection with light queries. */
     private static Changes answer(ChangesQuestion question, LocalShards shards, Numberings numberings) {
-        int mostWrites = Math.ceilDiv(FEW_NUMBERS.value(), Math.max(1, question.wanted.size()));
+        int mostWrites = Math.ceilDiv(WRITES_PER_NUMBER * FEW_NUMBERS.value(), Math.max(1, question.wanted.size()));
         var answers = new AtomicReferenceArray<Optional<ClassChanges>>(question.wanted.size());
         IntConsumer answer = at -> answers.set(
                 at,
@@ -122,13 +125,20 @@ final class KeyLookupService implements NumberSource {
                         .flatMap(shard ->
                                 numberings.classChanges(shard, question.subject, question.wanted.get(at), mostWrites)));
         // In a burst each shard must first follow thousands of writes, and joins wait for all of them.
-        if (question.wanted.stream().anyMatch(wanted -> wanted.throughSeqNo() - wanted.afterSeqNo() > mostWrites)) {
+        if (areMany(question.wanted)) {
             CpuScheduler.forEach(answers.length(), answer);
         } else {
             IntStream.range(0, answers.length()).forEach(answer);
         }
         return new Changes(
                 IntStream.range(0, answers.length()).mapToObj(answers::get).toList());
+    }
+
+    private static boolean areMany(List<ChangesWanted> wanted) {
+        return wanted.stream()
+                        .mapToLong(some -> Math.max(0, some.throughSeqNo() - some.afterSeqNo()))
+                        .sum()
+                > FEW_NUMBERS.value();
     }
 
     private <Q, R> void serve(Rpc<Q, R> call, Function<Q, R> answer, Executor executor) {
@@ -200,8 +210,12 @@ final class KeyLookupService implements NumberSource {
     public CompletableFuture<List<Optional<ClassChanges>>> changes(Subject subject, List<ChangesWanted> wanted) {
         return new ShardInquiry<>(
                         wanted,
-                        (nodes, some) ->
-                                ask(nodes, CLASS_CHANGES, new ChangesQuestion(subject, some), Changes::answers),
+                        (nodes, some) -> ask(
+                                nodes,
+                                CLASS_CHANGES,
+                                new ChangesQuestion(subject, some),
+                                areMany(some),
+                                Changes::answers),
                         (ChangesWanted asked, ClassChanges answer) -> answer.throughSeqNo() == asked.afterSeqNo()
                                 && asked.throughSeqNo() > asked.afterSeqNo())
                 .start(changes -> replicasOf(subject.origin().index(), changes.shard()));
@@ -216,9 +230,13 @@ final class KeyLookupService implements NumberSource {
 
     private <Q, R, T> CompletableFuture<Optional<RemoteWork.Answer<List<Optional<T>>>>> ask(
             List<String> nodes, Rpc<Q, R> call, Q question, Function<R, List<Optional<T>>> open) {
-        return (call.lane() == Rpc.Lane.BULK
-                        ? questions.askPatiently(nodes, call, question)
-                        : questions.ask(nodes, call, question))
+        return ask(nodes, call, question, call.lane() == Rpc.Lane.BULK, open);
+    }
+
+    /** @param slow whether the answer takes so long that every replica would otherwise come to be asked */
+    private <Q, R, T> CompletableFuture<Optional<RemoteWork.Answer<List<Optional<T>>>>> ask(
+            List<String> nodes, Rpc<Q, R> call, Q question, boolean slow, Function<R, List<Optional<T>>> open) {
+        return (slow ? questions.askPatiently(nodes, call, question) : questions.ask(nodes, call, question))
                 .thenApply(given ->
                         given.map(answer -> new RemoteWork.Answer<>(answer.node(), open.apply(answer.reply()))));
     }

@@ -6,6 +6,7 @@ import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.cpu.Effort;
 import io.cutline.core.cpu.Task;
 import io.cutline.core.data.Batch;
+import io.cutline.core.knob.Knob;
 import io.cutline.core.memory.Memory;
 import io.cutline.exec.Engine;
 import io.cutline.exec.Execution;
@@ -35,6 +36,9 @@ import java.util.stream.Stream;
  * have many, it starts over on a thread of its own.
  */
 final class QueryRun implements Execution, OutputBuffer.Owner, IdleHolder {
+    /** To join by filters among more, a worker first builds the keys' whole column, in gigabytes. */
+    private static final Knob MANY_DOCUMENTS = new Knob("query_run.many_documents", 10_000_000, 10_000_000);
+
     private final Coordinator coordinator;
     private final OutputBuffer output;
     private final Memory outputMemory;
@@ -61,6 +65,9 @@ final class QueryRun implements Execution, OutputBuffer.Owner, IdleHolder {
 
     /** Whether workers are to be sent no table, because an attempt was refused memory. */
     private boolean lowMemory;
+
+    /** Whether it has started over unchanged, because other work left no room for an attempt. */
+    private boolean gaveWay;
 
     QueryRun(
             Coordinator coordinator,
@@ -187,8 +194,12 @@ final class QueryRun implements Execution, OutputBuffer.Owner, IdleHolder {
 
     private void failOrStartOver(CutlineException failure) {
         boolean refused = failure.code() == ErrorCode.OUT_OF_MEMORY || failure.code() == ErrorCode.OVERLOADED;
-        if (refused && !answering && !lowMemory) {
-            lowMemory = true;
+        // Doing without the join index would then take far more from a node that is short already.
+        boolean givesWay = failure.code() == ErrorCode.OVERLOADED
+                && attempt.scans.mostDocumentsOfAWorker() > MANY_DOCUMENTS.value();
+        if (refused && !answering && !(givesWay ? gaveWay : lowMemory)) {
+            gaveWay |= givesWay;
+            lowMemory |= !givesWay;
             startOver();
         } else {
             fail(failure);
