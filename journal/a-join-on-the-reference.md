@@ -51,7 +51,7 @@ So `standard` gains a fifth, and **`helpdesk` nothing**. Its joins read few rows
 ## Against the release: spoiled
 
 09c368c4 and ce44e953 ran alternately on the reference, without a profiler, by [the same command as before](../results/standard-after-the-new-layout.txt). **The host withheld much of the CPU in five of the six runs,
-so they show neither a gain nor a loss.** Whether the regression is gone has yet to be measured so. No checked answer was wrong, of 137 to 533 in each step.
+so they show neither a gain nor a loss.** No checked answer was wrong, of 137 to 533 in each step.
 
 | | 09c368c4 | ce44e953 |
 | --- | --- | --- |
@@ -73,6 +73,40 @@ The profiled runs are the better evidence, though they did not alternate, had ot
 | answers a second over 200 connections, of 2,600 offered before and 4,000 after | 2,149, 2,634 | 2,106, 2,976, 2,848 |
 
 **The targets are missed,** by about half.
+
+## Against the release, again
+
+09c368c4 and 7f302f4d ran alternately, with `reference.py CHECKOUT SEED costs`, which now says what each kind of thread used. **The regression is gone once the nodes are warm.** No checked answer was wrong. [Raw lines](../results/reference.txt).
+
+| | 09c368c4 | 7f302f4d |
+| --- | --- | --- |
+| CPU-seconds withheld, beside about 2,100 used | 94, 9, 2 | 100, 2, 14 |
+| the first 10 s after a load: p99, ms | 594, 543, 557 | 2,137, 811, 542 |
+| at 300 joins a second: p50, ms | 10.0, 9.2, 9.6 | 8.7, 7.7, 7.1 |
+| p99, ms | 25.0, 25.0, 27.5 | 33.5, 26.0, 24.6 |
+| busy cores | 8.3, 7.8, 8.3 | 9.7, 8.1, 7.8 |
+| of those, the queries' threads | 2.9, 2.6, 2.8 | 2.4, 2.1, 2.0 |
+| the builders of columns and join indices | 0.42, 0.38, 0.40 | 0.83, 0.72, 0.71 |
+| the compilers | 1.2, 1.2, 1.3 | 1.5, 1.1, 1.1 |
+| offered 5,000 a second: answers a second | 1,353, 1,366, 1,827 | 2,215, 1,600, 2,628 |
+
+Queries are a fifth cheaper, and upkeep takes back what they save. They are only a quarter of the busy cores.
+
+## The collector
+
+One loaded cluster was restarted with other flags, **once each**, and timed from half a minute after, with no answer checked. The host withheld most from the two runs without flags, which flatters the others' p99.
+
+| | CPU-s withheld | at 300 joins a second: pauses in 25 s, their median, p99 in ms | at 1,500: the collector's cores, p99 |
+| --- | ---: | --- | --- |
+| as it was | 33 | 113, 14, 31 | 1.0, 139 |
+| the same | 18 | 132, 15, 54 | 1.1, 463 |
+| 16 threads in place of 8 | 7 | 124, 15, 66 | 1.0, 118 |
+| promoting at once | 3 | 110, 14, 44 | 0.7, 41 |
+| the whole heap from the start, and touched | 1 | 48, 16, 46 | 0.4, 34 |
+| all three | 2 | 49, 15, 47 | under 0.3, 49 |
+
+**No flag shortens a pause, or shows a gain in p99 at 300 a second.** But a restarted node paused twice as often as a freshly loaded one. The young generation's floor is a share of the heap that the JVM has taken, and we suppose that it gives most back while a start leaves it empty.
+Heaps with that floor are now taken whole and kept (1f489801). They are not touched beforehand, which would hold up the start. The price is that a node with little data may come to use more of its heap.
 
 ## Where the time goes now
 

@@ -19,4 +19,7 @@ A quiet cluster's replay is over in 3 s, and is still waited for. Nothing change
 A node that has not joined hands its queries to nobody. An empty node beside it used to take it for one that serves, and kept its own ports shut for 20 s while the cluster had no leader.
 The fault check's `stale-wiped-down` pays such a wait twice over, and that run had come to 522 s of the 600 that it may take.
 
-**It has not been timed.**
+## Timed
+
+**The aim is missed.** In six restarts of the reference set-up, `cluster start` returned after 12.7 to 18.7 s, which includes its wait for yellow health. The p99 of the next 10 s was 63 to 219 ms, and 3.1 s after the quickest start.
+Four of them had [other flags for the collector](a-join-on-the-reference.md#the-collector). We did not find out where those seconds go.

@@ -78,6 +78,30 @@ of `latest` on `slice`. Taking 64 rows at a time halved that share.
 planted four bugs, in a run of 2,400: a shortlist on the right of a left join, a filter on the preserved side of one, a filter where NULL
 matches NULL, and accepting a tie with the last row. Each was caught.
 
+## The first keys by a total, in one scan
+
+At real size [two rounds in three](where-the-time-goes.md) wait for the last of sixteen nodes, and `top` took four: classes, bounds, the candidates' rows, and their exact join.
+Rows are spread by a hash, so the first keys are among the largest on every worker, and their bounds are then their totals. The bounds now also count who named each key, and [`WholeTotals`](../exec/src/main/java/io/cutline/exec/coordinator/WholeTotals.java) takes those that all did.
+If they do not prove the answer, the other rounds follow as before, at the same cut. It serves joins by classes whose groups hold only the key and one sum or count. No message changed.
+
+`slice` ran on four nodes without replicas, with each of its 50 categories once:
+
+| limit | answered by two scans and 8 requests | by four and 16, as all were before |
+| --- | ---: | ---: |
+| 5 | 50 | 0 |
+| 10 | 43 | 7 |
+| 20, as in `top` | 17 | 33 |
+
+With a limit of 5 the median was 9.5 ms, against 15.3 for the same query with a `count(*)` beside the sum, which takes the four rounds. Those ran in turn, 100 times each, without writes on a very busy machine.
+All 450 answers of the three limits agreed with that query's. A run beside writes was stopped before its answers had been checked.
+
+**The real size was not run.** Drawing the workload's distributions gave 12 of 40 for `slice` at a limit of 20, and 20 of 20 for sixteen sets of the whole, where the twentieth key has about 500 rows on each.
+Among hundreds of workers it has under 20 on each, so one will nearly always leave it out, and we expect no gain.
+
+**The trap:** a worker whose sums were all negative sent nothing, not even its threshold, so the others seemed to be all. It now always sends one. `FirstKeysTest` fails without that, and if a key may lack one worker.
+
+The other rounds stay. The first is the selective side's filter at the cut, which the design demands. `latest` fetches names from every shard, since any may have gained a supplier with one of its keys.
+
 ## What is left
 
 - A sort by text or a boolean gets no shortlist, since scans cannot stop early on those.
