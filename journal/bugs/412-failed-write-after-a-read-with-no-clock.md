@@ -22,3 +22,9 @@ So every write of S leaves the cuts at least *d* behind. With *d* of 2 s and ste
 
 **What could be had** is that order for near senders alone. Each cut would void every ticket, so most calls would be sent back, which [costs](../tickets.md#the-cost) about a third more CPU. Each cut would wait for the writes in the log, and all writes for the slowest near sender.
 A sender that is late once would still fall back on clocks. That was reasoned through and not built. It would narrow a fault that takes the suspension of a whole quorum, wall clocks included, for 20 s, and would slow every cluster that never has it.
+
+**Two cheaper ways were weighed later, and not built.**
+- *Two peers vouch for a leader,* as [for a query](440-neighbours-stop-together.md). Each entry and each cut would wait for the slower follower, with the costs measured there, and a suspension of three would do what one of two does now.
+- *A sender tells the assembler of each write that it gives up,* before it tells its client, and that group gets no new cut until its leader has voided the write. That is free while nothing fails. But a sender that cannot reach the assembler must still answer, so it too only asks for one more fault.
+
+So for distant senders the bug cannot be fixed, and for near ones it can, at the cost above. It stays open.
