@@ -70,6 +70,7 @@ Every entry is listed below by subject, with the earlier or more basic ones firs
 - [Cheaper scans of a join index](cheaper-scans.md)
 - [Joins by numbers, in the engine](join-index-engine.md)
 - [A set of keys as classes](class-sets.md)
+- [A burst of changes to the small side](bursts.md)
 - [Ten times the keys](ten-times-the-keys.md)
 - [Scanning the join index for less](join-index-scan.md)
 - [Saving join indices](join-index-files.md)

@@ -45,7 +45,7 @@ A large buyer's tasks count as queries. Logging the timelines was on throughout,
    Later, with one of the three replaced and less stolen, 600 passed. At 900, just after a zone's return, 31% were idle again. Replicas that overlap in other ways would spread such a set's load.
 4. **Large buyers set the tail.** `buyer` has a p99 of 712 ms, and the other kinds 210 to 334.
 5. **A burst of supplier changes stops the main job.** An hour's changes in 28 s had 96% of the next 70 s of joins refused, and some were still refused four minutes later, although the client had paused for two of those. Requests of `spend` took 87 ms with a core in place of 9. On the eighth such joins were seen to go by numbers while workers followed the classes.
-   The old layout bore the same burst with a p99 of 144 ms. **This is a regression, it has no test, and it is not mended.** Columns' postings were being built again afterwards, and we did not find out why they had gone.
+   The old layout bore the same burst with a p99 of 144 ms. Columns' postings were being built afterwards. [The causes](bursts.md) were found later.
 6. **Writes and idling take 50 cores,** of which 24 with nothing to do. The tunnel has 16 of the 50, and two fifths of a node's own time is the kernel's. A bulk is spread over 112 groups, so a node makes 660 disk writes and 1,300 packets a second for about 1,250 documents.
 
 To come within twice the limit, the first two must change in design. Trimming will not do it.
