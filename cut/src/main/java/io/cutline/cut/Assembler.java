@@ -176,11 +176,10 @@ final class Assembler {
         }
         hasBeatSinceTick = false;
         long grace = Math.clamp(
-                graceNanos, timings.leastGrace().toNanos(), timings.gateLimit().toNanos() * 3 / 4);
+                graceNanos, timings.leastGrace().toNanos(), timings.mostGrace().toNanos());
         ReplyGates.Gate gate = new ReplyGates.Gate(term, gates.now());
         branches.close(nodes, gate, grace).thenAccept(turnout -> {
-            // So about one round in six may miss a leader, where stalls are too common for the least grace.
-            graceNanos = turnout.missedLeader() ? 2 * grace : grace * 7 / 8;
+            graceNanos = turnout.missedLeader() ? 2 * grace : grace - Math.ceilDiv(grace, timings.graceDecay());
             long version = metadataVersion();
             Round round = new Round(gates.now(), version);
             branches.open(nodes, gate, OptionalLong.of(round.instant()), listenerOf(round));

@@ -54,9 +54,27 @@ public enum Timings {
         return millis(LEAST_GRACE_MILLIS.value(), 10L * LEAST_GRACE_MILLIS.value());
     }
 
-    /** When a gate opens by itself, unless its node is known to be far away. It is the most that an assembler's failure costs a write. */
+    /** The most that it waits. Among small nodes, two levels of the tree may each do so before the first gate's timer fires. */
+    public Duration mostGrace() {
+        return areSparing()
+                ? gateLimit().dividedBy(2)
+                : gateLimit().multipliedBy(3).dividedBy(4);
+    }
+
+    /**
+     * The grace doubles after a round that has missed a leader, and shrinks by this part of itself after one that has not. So where stalls
+     * are common, one round in six misses a leader, or one in seventeen of the small nodes' rarer rounds.
+     */
+    public int graceDecay() {
+        return areSparing() ? 24 : 8;
+    }
+
+    /**
+     * When a gate opens by itself, unless its node is known to be far away. It is the most that an assembler's failure costs a write.
+     * Hundreds of small nodes on crowded hosts take 400 ms and more to close theirs. See journal/five-hundred-nodes.md.
+     */
     public Duration gateLimit() {
-        return millis(GATE_LIMIT_MILLIS.value(), 2L * GATE_LIMIT_MILLIS.value());
+        return millis(GATE_LIMIT_MILLIS.value(), 6L * GATE_LIMIT_MILLIS.value());
     }
 
     /** Between a group's log entries, once writers overlap. It is under a heartbeat, so entries take the place of those. */
