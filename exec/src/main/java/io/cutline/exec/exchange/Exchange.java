@@ -356,6 +356,11 @@ public final class Exchange<P> implements AutoCloseable {
         if (loser.sentNanos - winner.sentNanos < 0) {
             loser.peer.delayed(loser.task.team(), age(loser));
             loser.task.beaten();
+            // A hedge leaves a small node before it is probed. One that is paused would never become suspect, and use
+            // up the budget.
+            if (exchanges.health.timings().areSparing()) {
+                loser.peer.probe();
+            }
         }
     }
 

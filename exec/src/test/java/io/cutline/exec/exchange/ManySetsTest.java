@@ -54,6 +54,22 @@ class ManySetsTest {
         assertThat(requests(scans)).isEqualTo(20 * SETS);
     }
 
+    /** Each hedge that leaves it is paid for, and the budget of one set has room for few. */
+    @Test
+    void smallNodesThatArePausedHoldUpNoScanForLongerThanAHedgeTakes() {
+        Seeds.run(3, 3, seed -> {
+            SimulatedScans scans = warmCluster(seed);
+            scans.makeNodesSmall();
+            scans.serviceTime = Duration.ofMillis(2);
+            run(scans, 30);
+            nodes(0, 3 * SETS).stream()
+                    .filter(node -> node.endsWith("0"))
+                    .forEach(node -> scans.node(node).pause());
+
+            assertThat(run(scans, 100)).allMatch(result -> result.took().toMillis() < 100);
+        });
+    }
+
     @Test
     void anyOtherScanGoesToSeveralNodesOfASetOnlyIfItIsLong() {
         SimulatedScans scans = warmCluster(0);
