@@ -47,6 +47,11 @@ public final class SimCore {
         spentNanos += took;
     }
 
+    /** Its host gives the core to somebody else for so long, which does not count as busy. */
+    public void lose(long nanos) {
+        freeAtNanos = Math.max(freeAtNanos, simulation.nowNanos()) + nanos;
+    }
+
     /** When it will have paid for what it has done so far, in true time. */
     public long freeAtNanos() {
         return simulation.nowNanos() + owedNanos();

@@ -67,6 +67,11 @@ public final class SmallMachine implements SimCore.Tariff {
         pathsOpenUntilNanos = sim.nowNanos() + time.toNanos();
     }
 
+    /** From now on it loses time to its host's other tenants. */
+    void shareHost(long seed, IntSupplier crowdedPercent) {
+        new SharedHost(sim, core, seed + name.hashCode(), crowdedPercent).start();
+    }
+
     void priceCallsAt(IntSupplier percent) {
         callPercent = percent;
     }

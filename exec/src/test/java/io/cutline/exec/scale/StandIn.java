@@ -33,6 +33,8 @@ final class StandIn {
         settings.put("discover_within", 0);
         // What calls cost of the usual prices, and computing of what it did where the joins were recorded.
         settings.putAll(Map.of("call_percent", 100, "work_percent", 100, "settle", 0, "open_paths", 0));
+        // The percent of machines whose hosts are crowded at a time, once the indices are open.
+        settings.put("crowded", 0);
     }
 
     static void main(String[] arguments) throws IOException {
@@ -111,6 +113,9 @@ final class StandIn {
                 "all joined after %d s, and had cuts of the indices %d s later; the busiest machine was %.0f%% busy%n",
                 joined.toSeconds(), opened.toSeconds(), figures.busyPercent(1));
         cluster.machines.forEach(machine -> machine.openPathsFor(Duration.ofSeconds(settings.get("open_paths"))));
+        if (settings.get("crowded") > 0) {
+            cluster.machines.forEach(machine -> machine.shareHost(settings.get("seed"), () -> settings.get("crowded")));
+        }
         return new Clients(cluster);
     }
 }
