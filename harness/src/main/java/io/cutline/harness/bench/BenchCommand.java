@@ -179,7 +179,8 @@ public final class BenchCommand implements Callable<Integer> {
                     "the wide mix cannot be checked on full: give --check-seconds 0 to run it unchecked");
             require(!checkWrites || !checksLater, "--check-writes needs the check in DuckDB");
             Outcome outcome = measure(target, router, records, loadSeconds);
-            if (checksLater) {
+            // The loops that check the kept answers know no wide query.
+            if (checksLater && !traffic.hasWideQueries()) {
                 records.keep(outcome.answers());
             }
             if (outcome.run().isEmpty()) {
