@@ -12,6 +12,8 @@ round=20              # seconds for each, and for the writes alone
 rates=(25 50 100 200) # joins a second, tried in turn for $warmup and $healthy seconds each
 p99_ms=1000
 each_kind=10          # seconds for which each kind of query runs alone
+burst_seconds=120     # of joins at the usual rate, straight after the supplier changes of the stage `burst`
+wide_rate=2           # queries a second in the stage `wide`
 export_limit=300      # seconds
 check_by=3600         # seconds from the start of `drive`. The stages before the check are cut short, so that it begins by then
 checked=3000          # answers
@@ -168,6 +170,27 @@ stage_warm() {
 stage_age() {
   bench --skip-load --check-later --supplier-changes "$supplier_changes" --join-rate 0 --warmup 0 --duration 1 --json "$work/age.json" |
     grep --line-buffered '^Offering' | note_lines
+}
+
+# offer NAME SECONDS OPTION...: one run beside the writes, between two snapshots.
+offer() {
+  snapshot "$1-before"
+  bench --skip-load --progress --duration "$2" --json "$results/$1.json" --samples "$results/$1.csv" "${@:3}" 2>&1 | note_lines || true
+  snapshot "$1-after"
+}
+
+stage_mix() {
+  offer "mix-$EPOCHSECONDS" "$healthy" --check-later --ramp "$ramp" --warmup "$warmup" "${bench_options[@]}"
+}
+
+# In place of `age`, to see what the changes do to the joins that follow.
+stage_burst() {
+  offer burst "$burst_seconds" --check-later --supplier-changes "$supplier_changes" --warmup 0 "${bench_options[@]}"
+}
+
+# Nothing can check these answers at this size.
+stage_wide() {
+  offer "wide-$EPOCHSECONDS" "$healthy" --wide --check-seconds 0 --join-rate "$wide_rate" --warmup "$warmup"
 }
 
 stage_writes() {

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Prints what this machine has done so far, as a line of JSON every few seconds, while a file exists: machine.py PID_FILE.
+"""Prints what this machine has done so far, as a line of JSON every few seconds, while a file exists: machine.py PID_FILE [once].
 
 Every number is a running total, but for those of `memory`. The threads are those of the process that the file names, by kind.
 """
@@ -99,6 +99,8 @@ def main() -> None:
                     wakes.add(name, thread.name, int(row[2]))
         totals = {"processes": processes, "running": running, "runnable": runnable, "wakes": wakes}
         print(json.dumps(counters() | {name: each.rounded() for name, each in totals.items()}), flush=True)
+        if sys.argv[2:] == ["once"]:
+            break
         time.sleep(PERIOD_SECONDS)
 
 

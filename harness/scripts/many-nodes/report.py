@@ -30,7 +30,7 @@ class Server:
     def __init__(self, folder: Any) -> None:
         self.name = (folder / "name").read_text().strip()
         self.processor = " ".join((folder / "processor").read_text().split())
-        self.ticks = [[int(cell) for cell in row] for row in rows(folder / "cpu") if len(row) == 5]
+        self.ticks = [[int(cell) for cell in row] for row in rows(folder / "cpu") if len(row) == 7]
         self.changes = [float(at) for _, at in rows(folder / "faults")]
         self.outages = list(zip(self.changes[::2], self.changes[1::2] + [math.inf], strict=False))
 
@@ -43,7 +43,7 @@ class Server:
 
 def cpu(servers: list, start: float, end: float) -> str:
     cells = []
-    for label, column in (("machine", 1), ("process", 4)):
+    for label, column in (("machine", 1), ("process", 4), ("of it the kernel", 6), ("stolen", 2), ("on disk", 5)):
         shares = [
             (share, server.name) for server in servers if (share := server.percent(start, end, column)) is not None
         ]

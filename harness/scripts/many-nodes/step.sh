@@ -37,11 +37,12 @@ bench_options=()     # for the run, such as --join-rate
 checks=(--check-writes --check-all --check-seconds 10)
 ramp=0 warmup=30     # seconds; the first is part of the second
 healthy=60           # timed seconds before the first fault
-faults=()            # in turn, of kill, pause, assembler, zone, outage (a whole zone), and return, which starts the killed again
+faults=()            # in turn, of kill, pause, assembler, zone, outage (a whole zone), return, which starts the killed again, and none
 turn=45 pause=20     # seconds from one fault to the next, and of a pause
 zone_victims=10
-looks=()             # seconds into the run at which each server saves its metrics. A look shows in the p99, so have them in the warm-up
-watched=             # if set, servers record their threads, disks, links, pauses and queries. Too dear for machines of one core
+looks=()             # seconds into the run at which each server saves its metrics and counters. A look shows in the p99, so have them in the warm-up
+watched=             # if set, servers record their pauses and queries, and their threads, disks and links every few seconds.
+                     # That is too dear for machines of one core, for which `at-looks` reads the last three only at the looks
 timelines=400        # the most queries of one server that a window keeps
 cores_each=0         # in a rehearsal, each server gets so many cores, from this one on, and the client the rest. With 0 they share all
 first_core=0
@@ -82,27 +83,28 @@ start_node() {
   echo $! > "$work/pid"
 }
 
-# Every five seconds, and without starting a process: the time, the machine's busy and stolen ticks and all of them, and the node's.
+# Every five seconds, and without starting a process: the time, the machine's busy and stolen ticks and all of them, the node's,
+# those idle with the disk at work, and the node's in the kernel.
 sample_cpu() {
   local cpu user nice system idle io irq softirq steal pid process
   exec 3<> <(:)
   while [ -e "$work/pid" ]; do
-    local busy=0 stolen=0 rest=0
+    local busy=0 stolen=0 rest=0 disk=0
     while read -r cpu user nice system idle io irq softirq steal _ && [[ $cpu == cpu* ]]; do
       if [[ " $cpus " == *" $cpu "* ]]; then
-        busy=$((busy + user + nice + system + irq + softirq)) stolen=$((stolen + steal)) rest=$((rest + idle + io))
+        busy=$((busy + user + nice + system + irq + softirq)) stolen=$((stolen + steal)) rest=$((rest + idle + io)) disk=$((disk + io))
       fi
     done < /proc/stat
     read -r pid < "$work/pid" && read -ra process < "/proc/$pid/stat" || process=()
-    echo "$EPOCHSECONDS $busy $stolen $((busy + stolen + rest)) $((${process[13]:-0} + ${process[14]:-0}))"
+    echo "$EPOCHSECONDS $busy $stolen $((busy + stolen + rest)) $((${process[13]:-0} + ${process[14]:-0})) $disk ${process[14]:-0}"
     read -rt 5 -u 3 || true
   done
 }
 
-# Only a node that has led the metadata need ask.
+# Only a node that has led the metadata need ask. The long list is read to its end, or curl could fail on a closed pipe.
 is_assembler() {
   grep -q 'Leading the metadata' "$work/node.log" &&
-    curl -s -m 8 "http://${hosts[$1]}:$http_port/_cat/nodes?h=name,cut_assembler" | grep -Eq "^${hosts[$1]} +true"
+    curl -s -m 8 "http://${hosts[$1]}:$http_port/_cat/nodes?h=name,cut_assembler" | grep -E "^${hosts[$1]} +true" > /dev/null
 }
 
 # is_victim N FAULT. Those of kill, pause and zone are in one zone, and so share no group. The last are spread over the list.
@@ -123,6 +125,7 @@ look() {
   local after
   for after in "${looks[@]}"; do
     sleep_until $(($2 + after + $1 % zones))
+    if [ "$watched" = at-looks ]; then python3 "$(dirname "$0")/machine.py" "$work/pid" once >> "$work/machine"; fi
     echo "look $after $EPOCHREALTIME"
     curl -s -m 8 "http://${hosts[$1]}:$http_port/metrics" | grep -Ev '^#|_bucket|[{,](group|shard|peer)=| 0(\.0)?$' || true
   done >> "$work/metrics"
@@ -200,7 +203,7 @@ start() {
   if (($1 >= seeds)); then sleep $((head_start + (starts_per_second > 0 ? $1 / starts_per_second : 0))); fi
   start_node "$1"
   sample_cpu >> "$work/cpu" 2> /dev/null &
-  if [ -n "$watched" ]; then python3 "$(dirname "$0")/machine.py" "$work/pid" >> "$work/machine" 2>&1 < /dev/null & fi
+  if [ -n "$watched" ] && [ "$watched" != at-looks ]; then python3 "$(dirname "$0")/machine.py" "$work/pid" >> "$work/machine" 2>&1 < /dev/null & fi
 }
 
 restart() {

@@ -7,5 +7,5 @@ empty=$((${#hosts[@]} - 936)) coordinators=$((${#hosts[@]} - 941))
 starts_per_second=0 load_options=(--groups "orders=480,suppliers=64,buyers=8")
 
 # The compiler needs the whole warm-up.
-ramp=210 warmup=300 looks=(270)
-healthy=60 turn=22 pause=12 faults=(kill pause zone assembler return)
+ramp=210 warmup=300 looks=(230 275) watched=at-looks
+healthy=60 turn=22 pause=12 faults=(kill pause zone assembler return none)
