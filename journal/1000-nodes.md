@@ -25,7 +25,7 @@ All had joined after 79 s, 552 groups were green after 99, and the data was load
 
 ## The run
 
-[Capacity](../docs/capacity.md#a-thousand-small-nodes) has its figures, and [these](../results/thousand-nodes.txt) are the raw lines. The load rose over 210 s, and nothing collapsed or was refused on the way.
+[Capacity](../docs/capacity.md#hundreds-of-small-nodes) has its figures, and [these](../results/thousand-nodes.txt) are the raw lines. The load rose over 210 s, and nothing collapsed or was refused on the way.
 
 | | measured | [simulated](thousand-simulated.md#where-it-stands) |
 | --- | ---: | ---: |

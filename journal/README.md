@@ -222,6 +222,7 @@ Every entry is listed below by subject, with the earlier or more basic ones firs
 - [Delegates: one-core voters for a thousand nodes](delegates.md)
 - [A rehearsal on 256 one-core machines](256-nodes.md)
 - [A thousand one-core machines](1000-nodes.md)
+- [Five hundred one-core machines, voters included](five-hundred-nodes.md)
 - [Eighteen nodes on six cores](starved-nodes.md)
 
 ## Testing, and the code itself

@@ -97,6 +97,8 @@ Next, by expected gain:
 
 ## Checklist for the real run
 
+It served for [499 machines](five-hundred-nodes.md). Step 6 wastes no minute if the client begins at once, and the servers are told TIME during the warm-up.
+
 Before any machine is started:
 
 1. `bin/cutline build` on at least four cores, with the machines' JDK. Then `harness/scripts/many-nodes/pack.sh FILE`. It is 85 MB, where `build` is 275, and only the client needs the rest.
