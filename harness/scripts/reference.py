@@ -10,6 +10,7 @@ import argparse
 import json
 import os
 import re
+import socket
 import subprocess
 import sys
 import tempfile
@@ -29,6 +30,12 @@ KINDS = ("latest", "spend", "top", "buyer", "search", "threeway", "idle")
 def run(cores: str, program: Path, arguments: list[str]) -> str:
     command = ["taskset", "-c", cores, str(program), *arguments]
     return subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, check=True).stdout
+
+
+def is_open(address: str) -> bool:
+    host, _, port = address.rpartition(":")
+    with socket.socket() as probe:
+        return probe.connect_ex((host, int(port))) == 0
 
 
 class Cluster:
@@ -83,8 +90,17 @@ class Cluster:
     def restart(self) -> None:
         self.control("stop")
         began = time.monotonic()
-        self.control("start")
-        print(f"ports open after {time.monotonic() - began:.1f} s")
+        with ThreadPoolExecutor() as pool:
+            start = pool.submit(self.control, "start")
+            opened = []
+            closed = [node["sql"] for node in json.loads(Path(self.folder, "cluster.json").read_text())["nodes"]]
+            while closed and not (start.done() and start.exception()):
+                time.sleep(0.1)
+                for address in list(filter(is_open, closed)):
+                    closed.remove(address)
+                    opened.append(f"{time.monotonic() - began:.1f}")
+            start.result()
+        print("ports open after", *opened, f"s, and every shard is served after {time.monotonic() - began:.1f}")
         self.step("after a restart", "--skip-load --warmup 0 --duration 10 --check-seconds 1")
 
     def rising_rates(self) -> None:
