@@ -31,9 +31,11 @@ launcher_of() {
 
 node=
 start_node() {
+  local port=()
   node=$1
-  taskset -c "$cores" "$(launcher_of "$node")" cluster start --nodes 1 --heap "${HEAP:-12g}" --dir "$work/$node" \
-    --base-port "${PORT:-13500}" >&2
+  # A loaded node keeps its ports.
+  [[ -e $work/$node ]] || port=(--base-port "${PORT:-13500}")
+  taskset -c "$cores" "$(launcher_of "$node")" cluster start --nodes 1 --heap "${HEAP:-12g}" --dir "$work/$node" "${port[@]}" >&2
 }
 
 stop_node() {

@@ -5,6 +5,7 @@ import io.cutline.harness.workload.Query;
 import io.cutline.harness.workload.QueryKind;
 import io.cutline.harness.workload.QueryMix;
 import io.cutline.harness.workload.Share;
+import io.cutline.harness.workload.Table;
 import io.cutline.harness.workload.Write;
 import io.cutline.harness.workload.WriteMix;
 import io.cutline.tools.util.Threads;
@@ -56,6 +57,9 @@ final class Race {
         this.mix = mix;
         this.notes = notes;
         for (QueryKind kind : mix.kinds()) {
+            if (kind == QueryKind.THREEWAY && !data.profile().tables().contains(Table.BUYERS)) {
+                continue;
+            }
             var random = new SplittableRandom(data.seed() + kind.name().hashCode());
             queries.put(
                     kind,
