@@ -41,6 +41,8 @@ Below `spend`, the first column is of a first use and the second of a second, so
 - The origin's `country = ?` was 24% of the samples. Comparing eight packed codes in one word left a seventh of that. That serves every scan for one value of a narrow column.
 - Listing each member's rows, reading them, testing them and finding their owners again was 25%. One loop that tests the packed value while it lists, after a loop that fetches, took a quarter off.
 
+[On a quiet machine](wide-mix.md), beside writes, `month_end` took 30, 37 and 39 CPU-ms, DuckDB 26 to 29 and ClickHouse 53 to 65. That cut was under a minute old.
+
 ## What went wrong
 
 A first version let only the replica that had selected some numbers fetch them. A fetch goes to any replica, so such joins fell back to keys. Every answer was right, and only an export that was meant to be interrupted, and was not, showed it.
@@ -49,5 +51,6 @@ A first version let only the replica that had selected some numbers fetch them. 
 
 - **At the real size it does not fit, and K31 stays.** The copy is on the heap, within a third of `columns`: 4 bytes a row and the bits of each column, or about 12 for `spend`, and about 55 bytes a key while it is built. For 250 million orders and 60 million keys that is 6 GB, on a heap that the live index fills. Such a node declines at once. That is arithmetic, and the real size was not run.
   It would take mapped files, with checksums, and a build that borrows the live index's dictionary or joins in partitions.
+- **It still loses to DuckDB,** whose frozen copy is sorted by the filter's columns. Here about a third of the samples read members' rows, of which the window passes a quarter, and the rest is spread over the origin's scan and the sets' coding. Ordering each key's rows by the filtered column would spare most of the first.
 - The first join pays for the build, on one thread.
 - `_id`, `text` fields and nested tables of the larger index, a second join, and the look-up of a few keys still go by keys.

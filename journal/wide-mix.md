@@ -2,21 +2,22 @@
 
 The engine was tuned on Harborline's few queries, and BI tools send many other shapes. [The wide mix](../docs/internals/benchmark.md#the-wide-mix) is there so that speed work can be measured against those too.
 
-## Beside DuckDB
+## Beside DuckDB and ClickHouse
 
-On `slice`, beside the writes, the mix took **92 and 94 CPU-ms a query, and tuned DuckDB 257 to 320** while it kept up with half of the writes or less. [The results](../results/wide-mix-beside-peers.txt) have each shape and run, and [the script's page](../harness/scripts/peers/README.md) the method.
-A third run of Cutline ended on a failed bulk, whose reason the harness did not print. It may have been a refusal on full cores.
+On `slice`, beside the writes, the mix takes **59 to 70 CPU-ms a query, tuned DuckDB 247 to 272, and tuned ClickHouse 1,251 to 1,592.** DuckDB kept up with about half of the writes. [The manual](../docs/performance.md#beside-clickhouse-and-duckdb) has each shape and run.
+[An earlier timing](../results/wide-mix-beside-peers.txt) gave 92 and 94, with other parameters. The difference is mostly `month_end`, which went from 238 and 259 to 30, 37 and 39 with [a join index of its own](joins-at-named-cuts.md).
 
-| against DuckDB | shapes |
+| against the better peer, by medians | shapes |
 | --- | --- |
 | four times as cheap, or more | `trend`, `matrix`, `leaders`, `pivot`, `largest`, `strays`, `words` |
-| about twice | `reach`, `spread` |
-| about level | `overview` |
-| **eight times as dear** | `month_end`, which DuckDB reads from a frozen copy. [It has no join index](named-cuts.md#a-join-key-does-not-fit) |
+| nearly three times | `reach`, `spread` |
+| 1.4 times | `overview`, whose [three scans could be one](narrow-windows.md) |
+| **1.4 times as dear** | `month_end`. The aim was no slower, so that is **missed** |
 
-[Few groups](few-groups.md) and [narrow windows](narrow-windows.md) say what was changed for them. DuckDB has no index of words, which flatters `words`.
+[Few groups](few-groups.md) and [narrow windows](narrow-windows.md) say what was changed for them. ClickHouse keeps its answers exact beside writes with `FINAL`, which the frozen copies of `month_end` do not need. That is probably why it is ten times as fast there as on `words`, but it was not profiled.
+A shape's 48 queries last a tenth of a second on Cutline, so one merge or collection can show: `leaders` took 120 to 212.
 
-**Not measured:** the mix against 09c368c4, ClickHouse on `slice`, and anything at the real size. ClickHouse did not finish its 2,200 queries beside the writes in the 100 s that it was given, so allow it several minutes.
+Comparing every answer, where five of a kind had been, found that ClickHouse's `search` gave 0 for a sum of no rows. The script had been tried only on `small`, so its first run on `slice` asked for a join with buyers, which that lacks.
 Load each build's data with that build: a folder of 09c368c4 has its dates read again after the upgrade, and again at each restart while that column counts as in use, which took a core for minutes.
 
 ## One class for every schema
