@@ -83,8 +83,12 @@ final class Save implements AutoCloseable {
      * Gives the files that the next save can keep. Rows are taken first, then numbers, and then dictionaries, so each has all that
      * those before it refer to.
      */
-    Map<Content, String> write(List<ProjectionDemand> demands, List<ShardFolder> shards, boolean withRows)
+    Map<Content, String> write(List<ProjectionDemand> all, List<ShardFolder> shards, boolean withRows)
             throws IOException {
+        // One that has found no room must not be built first after a start, in the room of one that served.
+        List<ProjectionDemand> demands = all.stream()
+                .filter(demand -> demand.keeper.projection().isPresent() || demand.isPending())
+                .toList();
         for (ProjectionDemand demand : demands) {
             demand.alone(
                     checkpoint,

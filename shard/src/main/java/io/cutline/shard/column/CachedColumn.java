@@ -4,6 +4,8 @@ import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.cpu.Effort;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.ref.Reference;
+import java.lang.ref.WeakReference;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -48,6 +50,13 @@ public final class CachedColumn {
     private volatile Postings postings;
     private volatile KeywordHashes hashes;
     private volatile Spellings spellings;
+
+    // What was last built on the heap for a large segment. Scans hold it after it has been evicted, beyond any budget,
+    // and a sort holds
+    // that of every segment. So it is taken back while it lives, or each further scan would come to hold a copy of its
+    // own.
+    private Reference<Codes> builtCodes = new WeakReference<>(null);
+    private Reference<Postings> builtPostings = new WeakReference<>(null);
 
     /** The numbers of ids that are a prefix and a number. */
     private volatile Codes serials;
@@ -453,6 +462,12 @@ public final class CachedColumn {
         if (codes != null && codes.size() == rows) {
             return codes;
         }
+        Codes held = builtCodes.get();
+        if (held != null && Objects.equals(held.dictionary(), field.dictionary())) {
+            codes = held;
+            settle();
+            return codes;
+        }
         Codes.Builder builder = codesBuilder != null ? codesBuilder : new Codes.Builder(rows, field.dictionary());
         if (!source.load(field.column(), rows, builder)) {
             decline(builder);
@@ -460,6 +475,9 @@ public final class CachedColumn {
         }
         codesBuilder = sealed ? null : builder;
         codes = sealed ? builder.pack() : builder.build();
+        if (sealed && PartColumns.isLarge(source)) {
+            builtCodes = new WeakReference<>(codes);
+        }
         settle();
         return codes;
     }
@@ -519,10 +537,22 @@ public final class CachedColumn {
             if (codesBuilder != null && postingsBuilder == null) {
                 postingsBuilder = new ChainedPostings.Builder(column.dictionary());
             }
-            postings = codesBuilder == null ? SortedPostings.of(column) : postingsBuilder.catchUp(column);
+            postings = codesBuilder == null ? sorted(column) : postingsBuilder.catchUp(column);
             settle();
         }
         return postings;
+    }
+
+    private Postings sorted(Codes column) {
+        Postings held = builtPostings.get();
+        if (held != null && Objects.equals(held.dictionary(), column.dictionary())) {
+            return held;
+        }
+        Postings sorted = SortedPostings.of(column);
+        if (PartColumns.isLarge(source)) {
+            builtPostings = new WeakReference<>(sorted);
+        }
+        return sorted;
     }
 
     /** Moves a segment's arrays off the heap. A memtable's go on changing, and stay. */

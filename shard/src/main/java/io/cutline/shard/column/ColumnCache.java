@@ -523,7 +523,7 @@ public final class ColumnCache {
         // Beside a large join index the heap is often short, and a column that has left it would free next to none.
         return !areColumnsFew()
                 && !(column.isMidScan() && columnBytes.get() <= inUseBytes)
-                && !(hasLargeJoinIndex && column.offHeapBytes() > column.bytes());
+                && !(hasLargeJoinIndex && column.offHeapBytes() / KEPT_SHARE > column.bytes());
     }
 
     /** Frees what does a small cache least good for its size. */
