@@ -57,6 +57,9 @@ record JoinDriver(Scans scans) {
 
     /** Runs one strategy. One that is made of smaller joins runs those through this too. */
     Outcome attempt(JoinMethod method, JoinStrategy strategy, Context context, Sink out) {
+        if (method.readsNumbers()) {
+            scans.noteUseOfJoinIndex(true);
+        }
         Outcome outcome = method.premises().isEmpty()
                 ? strategy.run(new Attempt(context, out, new NumberedScans(scans)))
                 : attemptTentatively(method, strategy, context, new Tentative(out));
@@ -66,6 +69,9 @@ record JoinDriver(Scans scans) {
                         method + " declined over " + declined.premise() + ", on which it does not count");
             }
             scans.note(declined.explanation());
+            if (method.readsNumbers()) {
+                scans.noteUseOfJoinIndex(false);
+            }
         }
         scans.coordinator().counters().of(method, outcome).increment();
         return outcome;

@@ -194,12 +194,15 @@ final class QueryRun implements Execution, OutputBuffer.Owner, IdleHolder {
 
     private void failOrStartOver(CutlineException failure) {
         boolean refused = failure.code() == ErrorCode.OUT_OF_MEMORY || failure.code() == ErrorCode.OVERLOADED;
-        // Doing without the join index would then take far more from a node that is short already.
         boolean givesWay = failure.code() == ErrorCode.OVERLOADED
                 && attempt.scans.mostDocumentsOfAWorker() > MANY_DOCUMENTS.value();
-        if (refused && !answering && !(givesWay ? gaveWay : lowMemory)) {
-            gaveWay |= givesWay;
-            lowMemory |= !givesWay;
+        // Doing without its join index would take far more from a node that is short already.
+        boolean mayShrink = !lowMemory && !(givesWay && attempt.scans.usesJoinIndex());
+        if (refused && !answering && givesWay && !gaveWay) {
+            gaveWay = true;
+            startOver();
+        } else if (refused && !answering && mayShrink) {
+            lowMemory = true;
             startOver();
         } else {
             fail(failure);

@@ -112,6 +112,7 @@ final class Scans implements PhysicalPlanner.Counts {
     private final Map<String, Integer> workers = new ConcurrentHashMap<>();
 
     private volatile boolean withoutNumbers;
+    private volatile boolean usesJoinIndex;
 
     /** Of any index that it has counted. Two threads may race, which costs only a hint. */
     private volatile double mostDocuments;
@@ -420,6 +421,15 @@ final class Scans implements PhysicalPlanner.Counts {
 
     Memory memory() {
         return memory;
+    }
+
+    /** Whether the last of its joins that tried numbers has not been declined. */
+    boolean usesJoinIndex() {
+        return usesJoinIndex;
+    }
+
+    void noteUseOfJoinIndex(boolean uses) {
+        usesJoinIndex = uses;
     }
 
     boolean isLowOnMemory() {
