@@ -3,6 +3,55 @@
 The ids are those of [the list](../repro/promises.md). It had 69 promises at f5f98ea, and a second reading of the same documents added Q14 to Q16, M6, O19 to O21 and S8.
 The known issues that are named here are those of ba9da66c. The scripts are in `repro/`.
 
+## The checks after 7f302f4d
+
+A model that had written none of the product read each mechanism that nobody had tried, and staged its guesses. It wrote the fix of 660 itself, and nobody has checked that.
+Nodes and clients had four cores of a machine whose load was 55 to 160, often two runs at a time. **No record showed a lost write or a torn cut, and no join gave a wrong row. Promises 6 and 9 broke in the last check.**
+
+### The last check
+
+Each ran once, with a trained cache, and with no other of these runs beside it.
+
+| run | commit | faults | writes; answers | result |
+| --- | --- | --- | --- | --- |
+| `promise_check.py`, seed 9501, 4 nodes, load 0.6, `races,features,kept` | 97efced6 | a kill, a partition, a pause, an empty and a hung disk, all power lost with an old disk, only stale voices, a lost shard | 113,291; 21,149 | 48 promises held. **P6 broke twice and Q9 56 times:** refusals, by the killed node, within 15 s after the cluster was well again. They look like bugs 44 and 59, and were not traced |
+| the same, seed 9502, 3 nodes | ba190a82 | stalled clients, and three floods | 65,255; 10,245 | **P9 broke:** the p99 to an answer or a refusal was 8.6 s in the mixed flood. It was 3.3 s for queries and 3.6 for writes. Not traced |
+| `bin/cutline check --no-timing`, seed 9503 | ba190a82 | a kill, a partition, an old disk, all killed with a disk lost | 292,537; 5,094 | held |
+
+The floods' "capacity" is measured on colder nodes than they then meet: up to 3.5 times as much was served. So their test of the rate is weak.
+
+### What was tried before
+
+| mechanism | attempt | result |
+| --- | --- | --- |
+| cut keys | `cut_key_check.py`, seed 9421: eight kinds of fault | One window never gave two cuts. [660](bugs/660-a-key-goes-back.md): a key went back after a pause. Fixed |
+| `WindowJoin` | `join_check.py --windows --postgres`, seeds 9411, 9412, 9473 and 9475, beside kills, pauses and bursts | About 6,900 answers agreed with PostgreSQL 15. The planner seldom lets a small window reach it: a profiler counted 69 of its scans at 9473, and 3,932 at 9475, with 150 stores and turned knobs. **At 9411 two queries timed out** on sound nodes, with turned knobs. Not traced |
+| following classes | seeds 9471, 9474 and 9476. The last two had bursts, and a private build that took 20,000 rows as a large index | 3,296 answers right |
+| joins at a named cut | seeds 9491 and 9492; 260 joins over 14 kinds of key and column, against the live cut, before and after merges and a restart | 1,176 answers at named cuts right, and all 260, of which 152 went by numbers. **At 9492 one query timed out,** with turned knobs and seven nodes on the cores. Not traced |
+| the spool of 510 | `spool_check.py`, seeds 9431 and 9432: results of up to 128 MB on heaps of 400 MB, slow and vanishing readers, a kill | 409 answers right, and no file was left. A full disk was not tried |
+| guests | `join_check.py`, seed 9451, five nodes. Each victim had guests: killed, paused, cut off, wiped, given an old disk | 2,500 answers right |
+| zones | `zone_check.py`, seed 9441: a zone cut off, without power, and wiped | Nothing moved, and no bulk waited over 1.8 s |
+| teams' shares | one node, with 4 clients against 64 of another team | 70 queries against 73, and the small team had no refusal. Roles' unequal shares were not tried |
+| | 200 heavy queries at once, of a shape that another team had just run with a small constant | **All were let in, and took up to 28 s,** where promise 9 has them refused. By reading, a shape's cost is the same for all teams and constants, so this is akin to K48. The light team's p99 was 20 ms |
+| | `steady_p99.py analysts`, at 8990a2b2 | No panel failed, but **p99 rose 10.2 times** (490) |
+| floods | `promise_check.py`, seed 9401, at 7f302f4d, untrained | **P9 broke** in all three, with a p99 of 4.6, 5.9 and 6.8 s. Every request was answered |
+| case by Unicode | 2,554 queries against PostgreSQL 17's `C.UTF-8`: every code point's case, classes below U+320C8, random patterns | None differed, but for 197 that got 0A000, such as those with `\y` |
+| 521 | 1,805 compositions of vectors, against PostgreSQL 15 | The text of an array from 0 lacked its bounds, and `\|\|` of two `regtype[]` gave 42883. After 388db8bb each agrees or gets 0A000 |
+| 525, 271 | `reshape_check.py`, seed 9461; `slow_metadata_leader_is_never_found.py` | No 42P01 in 603 transactions; `ok` |
+| an upgrade from 09c368c4 | `join_check.py`, seed 9477, to ba3b82e1 | 1,500 answers right |
+
+Read, and not staged: 441, 421 and 621. Not tried: the longer gates and the probes among small nodes, 412, and all that landed after ba190a82.
+
+### The changed tests, and the arguments
+
+| change | verdict |
+| --- | --- |
+| Plain waits got a minute in place of 10 s | **Weaker:** timers of 60 s could then end a wait that a cancellation should. It is now 40 s |
+| The other changes to tests up to ba190a82 | As strict, and no seed was cut |
+| `OwnReplicaTest`, whose draft's bound of 0.9 became 0.99 and 0.6 | It is deterministic. Without 1805de1b's fix the first case fails, at 0.65. The second passes either way, at 0.73 and 0.77, so it shows nothing of that fix |
+| No choice of vouchers ends 440 | Sound. But to wait for a new cut whenever some node does not vouch would end it within the fault model, so it is a price, and stays a known issue |
+| A gate among small nodes may stay closed for 1.2 s | Promise 8 said 400 ms, and now says this. 09c368c4 gave no figure |
+
 ## The checks after e3577a30
 
 A model that had written none of the new mechanisms read each, and staged its guesses. It wrote the fixes of 520 to 523 itself, and nobody has checked those. Nodes and clients had about four cores of a crowded machine, and no trained cache.
