@@ -11,8 +11,11 @@ import io.cutline.core.ErrorCode;
 import io.cutline.core.knob.Tuning;
 import io.cutline.core.memory.MemoryAccount;
 import io.cutline.exec.Execution;
+import io.cutline.exec.task.Fragments;
+import io.cutline.exec.task.ScanRequest;
 import io.cutline.plan.logical.Plan;
 import io.cutline.plan.logical.Plan.Join.Kind;
+import io.cutline.plan.physical.Step;
 import io.cutline.shard.ProjectionMode;
 import io.cutline.shard.ScanSpec;
 import io.cutline.shard.join.IndexJoin;
@@ -23,6 +26,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -86,6 +90,33 @@ class OverloadedJoinTest {
                             CutlineException.class,
                             refusal -> assertThat(refusal.code()).isEqualTo(ErrorCode.OVERLOADED));
         }
+    }
+
+    @Test
+    void aLargeJoinThatUsesNoJoinIndexShrinksInstead(@TempDir Path other) throws IOException {
+        cluster.close();
+        cluster = new TestCluster(other, TestCluster.SETTINGS.with(KeyNumbering.OFF));
+        load("suppliers", SUPPLIERS);
+        load("orders", 20 * SUPPLIERS);
+        AtomicInteger refusals = new AtomicInteger();
+        cluster.network.watchRequests((_, request) -> {
+            if (request instanceof ScanRequest scan && probes(scan)) {
+                refusals.incrementAndGet();
+                throw ErrorCode.OVERLOADED.error("other work leaves no room for the table");
+            }
+        });
+        Plan pairs = count(join(Kind.INNER, scan("orders", 20 * SUPPLIERS), scan("suppliers", 300)));
+        try (Tuning.Applied _ = Tuning.apply(Tuning.of(Map.of("query_run.many_documents", 10), _ -> false));
+                Execution execution = cluster.start("n3", pairs)) {
+            assertThat(TestCluster.rows(execution)).containsExactly(List.of(6000L));
+        }
+        assertThat(refusals).hasPositiveValue();
+    }
+
+    private static boolean probes(ScanRequest scan) {
+        return scan.fragment().stream()
+                .flatMap(packed -> Fragments.in(packed).steps().stream())
+                .anyMatch(Step.Probe.class::isInstance);
     }
 
     private static final class Refusing implements JoinIndices {
