@@ -25,10 +25,14 @@ With all that mended, an eighth on six real machines still took two to four minu
 | cause | how we knew | what was built |
 | --- | --- | --- |
 | The feed was slower than the burst. A round brought 256 writes of each shard, and after 100 ms was asked of the next replica too | For 25 s, half of the requests for `spend` waited their whole second with no core | Answers are four times as long, and a long one is asked of another replica only after a second |
-| **A query that was refused for others' load started over as one that is short of memory:** with no numbers, and by Bloom filters. Workers then built the codes and postings of `domain`, which filled the heap, so more were refused | Such builds were 82% of a profile. Each of the seven dear joins by keys had been admitted a second time, and took some 20 CPU-s | With over ten million documents on a worker it starts over once unchanged, and is then refused |
+| **A query that was refused for others' load started over as one that is short of memory:** with no numbers, and by Bloom filters. Workers then built the codes and postings of `domain`, which filled the heap, so more were refused | Such builds were 82% of a profile. Each of the seven dear joins by keys had been admitted a second time, and took some 20 CPU-s | With over ten million documents on a worker it starts over once unchanged, and is then refused. One that uses no join index shrinks as before, which a review found that we had taken away |
 
 **So the postings had most likely never gone.** We had guessed that they were shed, and closed two ways in which they can be. A rewrite that found no room dropped the running sums and then *every* column outside the heap.
 It now waits for the runs that slow scans or a save still hold, and otherwise takes only the room that it needs. And a short heap evicted columns that had already left it. Neither was seen to happen.
+
+**The same joins by keys later killed all six nodes,** after a run of the wide mix, with 3.6 GB more on the heap than the pool had counted. A sort by keys holds the codes of every segment, and a paused scan its postings.
+The cache evicted them, and the next scan built a copy of its own. A column of a large segment now takes back what a scan still holds, so there is at most one copy beyond the count. `EvictedColumnTest` failed without that. One try to stage it on one node evicted nothing.
+A join index that has found no room is no longer saved either: after a restart one had been built first, in the room of the main one. That has no test.
 
 ## Other ways to be without classes
 
@@ -50,6 +54,12 @@ Each line is one run on that busy machine, and they did not alternate. Each burs
 | 97efced6 | 5% of 40 s | within 20 s | 22 and 288 |
 
 The changes were not timed one by one.
+
+**On the whole proxy,** with ten quiet cores, 480e5da1 refused 593 of 2,930 joins in the 10 s after an hour's changes, and none later. Its p99 was under 90 ms from then on, and under 40 after half a minute.
+That is [one run](../results/one-share-after-a-burst.txt), with no older build beside it. 300 of its 65,390 answers were checked, and all were right.
+
+**The proxy's targets are still missed.** Less the cores of the writes alone, a join took 7.9 CPU-ms at 300 a second before the changes and 12.1 after them, 9.8 at 600 with a p99 of 67 ms, and 9.0 when the node was full, at 889.
+Nothing here made a steady join cheaper. In a profile of the smaller node, totalling slabs was 16% of all CPU, opening sets 9, the origins 8 and the collector 9, and no method of ours had over 2.2% by itself.
 
 ## Options that were not built
 
