@@ -208,6 +208,7 @@ Every entry is listed below by subject, with the earlier or more basic ones firs
 - [Loading and checking four billion orders](full-size.md)
 - [The whole with one replica, before the join index](the-whole-with-one-replica.md)
 - [An eighth of Harborline, with three replicas](an-eighth-with-replicas.md)
+- [An eighth, pushed by a burst and the wide mix](an-eighth-pushed.md)
 - [The whole of Harborline, with three replicas](the-whole.md)
 - [Where the time goes](where-the-time-goes.md)
 - [`standard` got slower](standard-after-the-new-layout.md)
