@@ -108,6 +108,15 @@ One loaded cluster was restarted with other flags, **once each**, and timed from
 **No flag shortens a pause, or shows a gain in p99 at 300 a second.** But a restarted node paused twice as often as a freshly loaded one. The young generation's floor is a share of the heap that the JVM has taken, and we suppose that it gives most back while a start leaves it empty.
 Heaps with that floor are now taken whole and kept (1f489801). They are not touched beforehand, which would hold up the start. The price is that a node with little data may come to use more of its heap.
 
+## The last timing
+
+[The manual](../docs/performance.md#the-reference-set-up) has 09c368c4 against cb06021e. The median is an eighth lower, but **p99 and the busy cores are worse than the release's** in both runs on a quiet host, where 7f302f4d was level.
+
+- The builders fell from 0.7 cores to 0.47, once small slabs were rewritten less often. The compilers had 1.6 where 7f302f4d's had 1.1, and we do not know why.
+- Pauses were 15 to 17 ms, and the longest 39 or 40 in every run, where 7f302f4d's were 24 to 27. Taking the whole heap may be the cause. It was not timed by itself after a load. In a flood there were about 60 pauses in place of 100.
+- **One flood stalled.** No write was acknowledged in its 12 s. Joins took 18 s from when they were due, though none was refused and the nodes were half idle. The client's meter gave 27.9 of 24 cores, so it woke late too.
+  That points to the disk or the client, which keeps its records there, but no log was kept. The first flood, on a crowded host, had bulks of 3 s. The release's six floods had no such stall, nor had 7f302f4d's three.
+
 ## Where the time goes now
 
 On the reference at 300 joins a second, from [the queries' timelines](../docs/operating/monitoring.md), in ms. Each scan counts by its slowest request. The host withheld 8% of the CPU in this run.

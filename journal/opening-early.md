@@ -22,4 +22,4 @@ The fault check's `stale-wiped-down` pays such a wait twice over, and that run h
 ## Timed
 
 **The aim is missed.** In six restarts of the reference set-up, `cluster start` returned after 12.7 to 18.7 s, which includes its wait for yellow health. The p99 of the next 10 s was 63 to 219 ms, and 3.1 s after the quickest start.
-Four of them had [other flags for the collector](a-join-on-the-reference.md#the-collector). We did not find out where those seconds go.
+Four of them had [other flags for the collector](a-join-on-the-reference.md#the-collector). Timed port by port, cb06021e's last opened after 9.1, 11.6 and 9.5 s, and the release's after 22.2, 14.3 and 12.4. We did not find out where those seconds go.
