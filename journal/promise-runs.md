@@ -20,6 +20,17 @@ Each ran once, with a trained cache, and with no other of these runs beside it.
 
 The floods' "capacity" is measured on colder nodes than they then meet: up to 3.5 times as much was served. So their test of the rate is weak.
 
+### On the last product code
+
+Each ran once at 480e5da1, with a trained cache. The scripts are the independent ones, but a model that had led the work ran them.
+
+| run | result |
+| --- | --- |
+| `promise_check.py --own-clocks`, seed 9601, four nodes on eight cores: suspended nodes, stopping, jumping and wild clocks, a kill and a partition | All 34 promises that it exercised held, over 105,055 writes and 13,804 answers. A first start lacked `--own-clocks`, and ended at its first fault |
+| `bench --profile explosion`, six nodes on seven cores, beside 5,000 writes a second | 8 of 8 answers right. The cores were full, and each took 38 to 59 s |
+| `mixed_bulks_collapse_writes.py` and the three scripts on relays, on eight cores | `ok`. The first had failed on busy cores at an earlier commit, and nothing was changed for it |
+| `flood_stalls_on_flushes.py`, on the same | **`BUG`:** 148 bulks a second of a capacity of 287, and a p99 of 6.5 s. It had also failed before 09c368c4, and since on busy cores. It stays among the fixed cases, so CI fails on a commit whose day selects it, until it is mended |
+
 ### What was tried before
 
 | mechanism | attempt | result |

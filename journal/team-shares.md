@@ -51,6 +51,20 @@ On one node of three cores it went from 10 to 130 ms, and then from 13 to 52. Th
 
 The fault check kept every promise that it judged through a kill and a pause (seed 6101, without its timing). Its flood of queries could not be staged on those cores, with this build or with 09c368c4: none of its queries ended in time. So floods were only simulated.
 
+## On nine cores, at a higher rate
+
+[One run](../results/steady-p99.txt) of 480e5da1, with three nodes and the clients on nine cores. A third of capacity was then 800 panels a second. No panel failed or was wrong, and **four of the five p99s missed their bound of twice the quiet one.**
+
+| beside | p99, quiet and beside it, in ms | idle cores that the others got |
+| --- | --- | ---: |
+| 64 analysts | 6, **265** | 85% |
+| a reload, at 71,000 writes a second | 6, **613** | 53% |
+| a hot shard | 13, **63** | 46% |
+| a paused node, at 70% | 54, **140** | |
+| a killed node, at 70% | 204, 91 | |
+
+The last row shows nothing, since its quiet phase was already slow. The panels come from one Python process on the nodes' cores, so part of each rise may be the client's own backlog. We did not part the two.
+
 ## No waiting out a fault
 
 For two minutes after a fault a query could take its cut, wait 6 s or more for its turn, and not be refused ([bug 59](bugs/59-returning-node-near-capacity.md#waiting-out-a-fault), last at 5e5e9305). That kept promise 6 for loads that the remaining nodes could not bear, by breaking promise 9, and it kept a flood beside a fault waiting too.
