@@ -1,6 +1,6 @@
 # An eighth, pushed by a burst and the wide mix
 
-Six machines of 8 cores and 32 GB held 500 million orders and all the suppliers, with three replicas. [These](../results/an-eighth-pushed.txt) are the raw lines. Each figure is of one run. It took about 85 core-hours.
+Six machines of 8 cores and 32 GB held 500 million orders and all the suppliers, with three replicas. [These](../results/an-eighth-pushed.txt) are the raw lines. Each figure is of one run. It took 87 core-hours.
 1,200 of its 201,452 answers were checked at the end, after every node had crashed once, and all were right. The wide mix's answers cannot be checked at this size.
 
 ## The questions
@@ -40,11 +40,13 @@ The code that held the arrays is older than that day's changes. We did not run a
 ## What stands in the way
 
 **After the wide mix the usual one does not recover.** This is not mended. The wide mix joins orders to buyers, so each node begins a second join index, by `buyer_id`. That never finds room, and stays `waiting` with 864 MB of the heap to its name.
-By the code, those are the learnt keys of `buyer_id`, which the first index also has for `threeway`, so dropping the second may free nothing. The first grew from 5.5 to 5.8 GB, of the 6.4 that columns may have, and the cache stood at 7.8. On bd13111c the columns outside the heap also stayed at 1.3 GB, where they had had 2.6 to 3.0. We infer that the usual mix's columns no longer fit: in the second staging its scans were waiting to build them again.
+By the code, those are the learnt keys of `buyer_id`, which the first index also has for `threeway`, so dropping the second may free nothing. The first grew from 5.5 to 5.8 GB, of the 6.4 that columns may have, and the cache stood at 7.8. The columns outside the heap also stayed at 1.3 GB, where they had had 2.6 to 3.0. We infer that the usual mix's columns no longer fit: in the second staging its scans were waiting to build them again.
 A request for orders then spends 113 ms with a core and waits 1,141 on its node, where it had been 5.6 and 0.8, and planning takes 1.3 s. It is the door that refuses, after `cutline.max_queue_wait`.
 
-On bd13111c a restart did not end that, since the second index was saved. On one node it was even built first, in the room of the main one. Deleting `joins` and `queries` on the stopped nodes did end it. We did not try a plain restart on 480e5da1, which saves no such index.
-The next step is to find which columns are evicted and built again, and why the room outside the heap goes unused.
+On bd13111c a restart did not end that, since the second index was saved. On one node it was even built first, in the room of the main one. Deleting `joins` and `queries` on the stopped nodes did end it.
+**On 480e5da1 neither a plain restart nor time ends it.** After a restart, 35% of the joins were refused throughout ten minutes, the last of them 15 minutes after the start, with a tenth of the time stolen. Four nodes listed the second index again, we take it for the recent queries that they warm up on, and never dropped it.
+The main index had 7.8 GB outside the heap by then, where it had had 6.7, and the columns there stayed at 1.3. That room may be the cause, more than the heap.
+The next step is to find which columns are evicted and built again, and what the main index has gained.
 
 **The wide mix does not fit these machines.** In its first 40 s on bd13111c, most shapes took 0.2 to 9 s. No `month_end` or `regions` was answered, and as those piled up the other shapes failed too. Nothing had warmed its columns.
 
