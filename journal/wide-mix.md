@@ -18,6 +18,7 @@ On `slice`, beside the writes, the mix takes **59 to 70 CPU-ms a query, tuned Du
 A shape's 48 queries last a tenth of a second on Cutline, so one merge or collection can show: `leaders` took 120 to 212.
 
 Comparing every answer, where five of a kind had been, found that ClickHouse's `search` gave 0 for a sum of no rows. The script had been tried only on `small`, so its first run on `slice` asked for a join with buyers, which that lacks.
+**Not measured:** either mix against 09c368c4 on `slice`, and `month_end` on one node's share of the real size.
 Load each build's data with that build: a folder of 09c368c4 has its dates read again after the upgrade, and again at each restart while that column counts as in use, which took a core for minutes.
 
 ## One class for every schema
