@@ -18,7 +18,9 @@ public final class WireLevel {
      */
     public static final int LEAST_SHARED = 8;
 
-    public static final int NEWEST = 9;
+    public static final int NEWEST = 10;
+
+    private static final int TOLD_APART = 9;
 
     private static final WireLevel OF_PROCESS = new WireLevel(NEWEST, NEWEST);
 
@@ -90,12 +92,13 @@ public final class WireLevel {
     /**
      * Whether every running node's build has that level, as far as this node has heard. Unlike the level in force it may fall, or be wrong
      * for a moment. So it only chooses between calls that are {@link Since#early} and those that they replace.
+     * Only builds that lack level {@link #TOLD_APART} are heard of, so a later level is known to all only once it is in force.
      */
     public boolean isKnownToAll(int level) {
-        return level <= inForce() || (level <= newest && !hasEarlierPeer);
+        return level <= inForce() || (level <= Math.min(newest, TOLD_APART) && !hasEarlierPeer);
     }
 
-    /** Takes in whether some node is running a build whose newest level is the one in force. */
+    /** Takes in whether some node is running a build that lacks level {@link #TOLD_APART}. */
     public void noteEarlierPeer(boolean runs) {
         hasEarlierPeer = runs;
     }
