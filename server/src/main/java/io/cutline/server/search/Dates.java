@@ -4,7 +4,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.common.collect.Comparators;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
-import io.cutline.shard.document.DateText;
+import io.cutline.core.date.DateText;
 import java.io.IOException;
 import java.time.DateTimeException;
 import java.time.Instant;

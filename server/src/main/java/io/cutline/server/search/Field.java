@@ -8,7 +8,7 @@ import io.cutline.core.data.FieldOption;
 import io.cutline.core.data.FieldType;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.data.Type;
-import io.cutline.shard.document.DateText;
+import io.cutline.core.date.DateText;
 import io.cutline.shard.document.ScaledFloats;
 import java.math.BigDecimal;
 import java.time.Instant;

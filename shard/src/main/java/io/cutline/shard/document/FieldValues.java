@@ -8,6 +8,7 @@ import io.cutline.core.data.FieldOption;
 import io.cutline.core.data.FieldType;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.data.Type;
+import io.cutline.core.date.DateFormats;
 import io.cutline.core.expr.value.PinnedZones;
 import io.cutline.core.expr.value.ZoneEdition;
 import java.io.IOException;

@@ -10,6 +10,7 @@ import io.cutline.core.data.FieldOption;
 import io.cutline.core.data.FieldType;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.data.Table;
+import io.cutline.core.date.DateFormats;
 import io.cutline.shard.Write;
 import java.io.IOException;
 import java.util.ArrayList;

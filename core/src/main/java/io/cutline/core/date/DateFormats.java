@@ -1,4 +1,4 @@
-package io.cutline.shard.document;
+package io.cutline.core.date;
 
 import io.cutline.core.ErrorCode;
 import java.math.BigDecimal;
@@ -18,7 +18,7 @@ import java.util.function.Function;
 import java.util.regex.Pattern;
 
 /** Reads dates by a mapping's {@code format}: OpenSearch's names, or Java's patterns. The first that fits counts. */
-final class DateFormats {
+public final class DateFormats {
     /** English names, and the weeks of ISO 8601, which begin on Monday and belong to the year of their Thursday. */
     private static final Locale LOCALE = Locale.forLanguageTag("en-u-fw-mon-rg-dezzzz");
 
@@ -56,16 +56,16 @@ final class DateFormats {
     private static final Pattern WITHOUT_DAY = Pattern.compile("\\d{4}(-\\d\\d?)?");
 
     /** For a field without options. Old logs are replayed by it, so it must never take more or less than it does. */
-    static final DateFormats ISO = new DateFormats(PLAIN_ISO);
+    public static final DateFormats ISO = new DateFormats(PLAIN_ISO);
 
-    static final DateFormats DEFAULT = new DateFormats("strict_date_optional_time||epoch_millis");
+    public static final DateFormats DEFAULT = new DateFormats("strict_date_optional_time||epoch_millis");
 
     /** Each gives null, or throws, if the text is not of its form. */
     private final List<Function<String, Instant>> formats = new ArrayList<>();
 
     private final List<DateReader> readers = new ArrayList<>();
 
-    DateFormats(String names) {
+    public DateFormats(String names) {
         for (String name : names.split("\\|\\|", -1)) {
             add(name.replaceFirst("^strict_", ""), name.startsWith("strict_") ? PADDED_ISO : UNPADDED_ISO);
         }
@@ -134,7 +134,7 @@ final class DateFormats {
         return builder.toFormatter(LOCALE).withResolverStyle(ResolverStyle.STRICT);
     }
 
-    Optional<Instant> parse(String text) {
+    public Optional<Instant> parse(String text) {
         for (Function<String, Instant> format : formats) {
             try {
                 Instant parsed = format.apply(text);

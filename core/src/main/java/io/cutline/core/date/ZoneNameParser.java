@@ -1,4 +1,4 @@
-package io.cutline.shard.document;
+package io.cutline.core.date;
 
 import java.text.ParsePosition;
 import java.time.format.DateTimeFormatter;

@@ -1,4 +1,4 @@
-package io.cutline.shard.document;
+package io.cutline.core.date;
 
 import static java.time.temporal.ChronoField.DAY_OF_MONTH;
 import static java.time.temporal.ChronoField.DAY_OF_WEEK;

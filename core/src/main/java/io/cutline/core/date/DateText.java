@@ -1,4 +1,4 @@
-package io.cutline.shard.document;
+package io.cutline.core.date;
 
 import io.cutline.core.expr.value.ZoneEdition;
 import java.math.BigDecimal;

@@ -1,4 +1,4 @@
-package io.cutline.shard.document;
+package io.cutline.core.date;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.ArrayListMultimap;

@@ -1,4 +1,4 @@
-package io.cutline.shard.document;
+package io.cutline.core.date;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
