@@ -44,7 +44,8 @@ def write() -> None:
     n = 0
     while running:
         lines: list[Any] = []
-        for n in range(n + 1, n + 51):
+        first = n + 1
+        for n in range(first, first + 50):
             lines += [
                 {"index": {"_id": str(n)}},
                 {"n": n, "pad": random.randbytes(200).hex()},

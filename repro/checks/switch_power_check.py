@@ -39,7 +39,7 @@ parser.add_argument(
 args = parser.parse_args()
 enter()
 lab = Lab(args.nodes, args.heap, "-Dcutline.cores=2 -XX:TieredStopAtLevel=1", name=f"switch-{args.seed}")
-clocks = Clocks(lab) if args.own_clocks else None
+clocks: Any = Clocks(lab) if args.own_clocks else None
 lab.found()
 for name, shards in (("t", 3), ("f", 4), ("plain", 1)):
     reply = lab.create(
@@ -433,7 +433,10 @@ def view(viewer: int) -> None:
 
 def switch() -> None:
     lot = random.Random(args.seed)
-    ask = lambda method, path, body=None: lab.call(lot.choice(lab.nodes), method, f"/t/_reshape{path}", body, 10)
+
+    def ask(method: str, path: str, body: Any = None) -> Any:
+        return lab.call(lot.choice(lab.nodes), method, f"/t/_reshape{path}", body, 10)
+
     while running:
         status, state = ask("GET", "")
         if status == 404:
@@ -559,7 +562,7 @@ def guarded(client: Callable[..., None], *more: Any) -> None:
         counts["a client broke"] += 1
 
 
-clients = [
+clients: list[tuple[Any, ...]] = [
     (own, 0, "t"),
     (own, 1, "t"),
     (own, 2, "t"),
@@ -639,8 +642,8 @@ for of_key in by_key.values():
             wrong("C3 a key's cut lacks a write from before its first statement", first, entry)
         for newer in [each for each in answered if each["ended"] < entry["began"] and each["cut"] > entry["cut"]][:1]:
             wrong("C5 a key went back", newer, entry)
-for what, number in sorted(counts.items()):
-    say(number, what)
+for what, times in sorted(counts.items()):
+    say(times, what)
 if +broken:
     end(f"BUG: {dict(+broken)}", 1)
 if counts["a client broke"] or not counts["switches"]:

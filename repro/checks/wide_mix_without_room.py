@@ -6,7 +6,13 @@ No node may end (promises 8 and 9), and once the wide mix has stopped the usual 
 It takes about 10 minutes on 8 cores: see scale_model.py.
 """
 
-from lib.scale_model import *
+import sys
+import time
+from typing import Any
+
+from lib import say
+from lib.scale_model import Model
+from lib.verdict import end
 
 SHAPES = "trend,matrix,overview,leaders,reach,spread,pivot,largest,strays,words,month_end" + (
     "" if "no-regions" in sys.argv else ",regions"
@@ -57,7 +63,7 @@ with Model() as c:
             c.finish(wide, 105)
         c.show()
         time.sleep(15)
-    shares = []
+    shares: list[Any] = []
     for _ in range(3):
         if not c.out_of_heap() and max(shares, default=0) < 0.95:
             shares.append(c.mix(40)[0])

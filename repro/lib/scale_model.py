@@ -9,10 +9,16 @@ copied there and taken from there the next time. That needs the same SCRATCH and
 """
 
 import glob
+import json
+import os
 import re
-import sys
+import shutil
+import subprocess
+import threading
+import time
+from typing import Any, Self
 
-from lib import *
+from lib import PORT, PRODUCT, SCRATCH, Cluster, say
 from lib.verdict import end
 
 SCALE, MB = 10, 1 << 20
@@ -27,11 +33,12 @@ JARS = f"{PRODUCT}/build/{open(f'{PRODUCT}/build/harness.last').read().strip()}/
 
 
 class Model(Cluster):
-    def __init__(self, heap="1500m", opts="") -> None:
+    def __init__(self, heap: str = "1500m", opts: str = "") -> None:
         super().__init__(2, heap, f"{OPTIONS} {opts}")
-        self.classes, self.tools = f"{SCRATCH}/tenth-{PORT}", []
+        self.classes = f"{SCRATCH}/tenth-{PORT}"
+        self.tools: list[Any] = []
 
-    def __enter__(self):
+    def __enter__(self) -> Self:
         self.shrink_the_profile()
         kept = os.environ.get("LOADED")
         if kept and os.path.isdir(kept):
@@ -52,7 +59,7 @@ class Model(Cluster):
         say("the data is loaded")
         return self
 
-    def __exit__(self, *_):
+    def __exit__(self, *_: object) -> None:
         for tool in self.tools:
             tool.kill()
         super().__exit__()
@@ -84,7 +91,7 @@ class Model(Cluster):
             check=True,
         )
 
-    def bench(self, *args):
+    def bench(self, *args: Any) -> Any:
         self.tools.append(
             subprocess.Popen(
                 [
@@ -105,7 +112,7 @@ class Model(Cluster):
         )
         return self.tools[-1]
 
-    def finish(self, tool, seconds):
+    def finish(self, tool: subprocess.Popen[str], seconds: float) -> Any:
         """What it has printed by its end, or after so many seconds."""
         try:
             return tool.communicate(timeout=seconds)[0]
@@ -113,10 +120,10 @@ class Model(Cluster):
             tool.kill()
             return tool.communicate()[0]
 
-    def run(self, *args):
+    def run(self, *args: Any) -> Any:
         return self.bench("--cluster", self.dir, "--json", f"{self.dir}/bench.json", *args)
 
-    def fill(self, kept) -> None:
+    def fill(self, kept: str | None) -> None:
         self.finish(
             self.run(
                 "--profile",
@@ -149,7 +156,7 @@ class Model(Cluster):
             subprocess.run(["cp", "-a", self.dir, kept], check=True)
         self.cmd("start")
 
-    def used(self, n):
+    def used(self, n: int) -> Any:
         uses = ("columns", "off_heap_columns", "projections", "segments", "queries")
         return f"n{n}: " + ", ".join(
             f"{use} {(self.metric(n, 'cutline_memory_bytes{use=' + json.dumps(use)) or 0) / MB:.0f} MB" for use in uses
@@ -159,7 +166,7 @@ class Model(Cluster):
         say(self.used(0))
         print(str(self.call(0, "GET", "/_cat/projections?v", timeout=10)[1]).rstrip(), flush=True)
 
-    def mix(self, seconds=30, joins=200, *more):
+    def mix(self, seconds: float = 30, joins: int = 200, *more: Any) -> Any:
         """The usual mix beside 2,000 writes a second. Gives the share of joins that were answered after its first ten seconds, and their worst p50."""
         tool = self.run(
             "--skip-load",
@@ -192,7 +199,7 @@ class Model(Cluster):
             return 0, float("inf")
         return sum(count for count, _ in lines[1:]) / (joins * (seconds - 10)), max(p50 for _, p50 in lines[1:])
 
-    def warm(self):
+    def warm(self) -> Any:
         """Until the join index is built and the usual mix is answered promptly."""
         alone = ("alone", "--records", f"{self.dir}/bench", "--cluster", f"{self.dir}/cluster.json")
         for attempt in range(2):
@@ -212,7 +219,7 @@ class Model(Cluster):
                     return self.show()
         end("could not stage: the usual mix is not answered promptly even before the trigger", 2)
 
-    def out_of_heap(self):
+    def out_of_heap(self) -> Any:
         return [
             n["name"]
             for i, n in enumerate(self.nodes)

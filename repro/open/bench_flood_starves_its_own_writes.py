@@ -8,10 +8,15 @@ It is right if the benchmark keeps its writes going, or if it voids a run in whi
     control    the same with 100 joins a second over 100 connections
 """
 
+import os
 import re
+import subprocess
 import sys
+import threading
+import time
+from typing import Any
 
-from lib import *
+from lib import PRODUCT, Cluster, say, spawn
 
 cores = sorted(os.sched_getaffinity(0))
 if len(cores) < 3:
@@ -22,7 +27,7 @@ rate, connections = (100, 100) if "control" in sys.argv else (4000, 8000)
 
 with Cluster(3, "2g") as c:
 
-    def bench(on, *words):
+    def bench(on: Any, *words: Any) -> Any:
         command = [
             "taskset",
             "-c",
@@ -61,9 +66,10 @@ with Cluster(3, "2g") as c:
         print("could not stage: the load failed")
         sys.exit(2)
     c.create("own", 1, {"v": "long"})
-    times, done = [], threading.Event()
+    times: list[Any] = []
+    done = threading.Event()
 
-    def write(n) -> None:
+    def write(n: int) -> None:
         while not done.wait(0.1):
             began = time.time()
             status, _ = c.call(n, "PUT", f"/own/_doc/{n}", {"v": 1})

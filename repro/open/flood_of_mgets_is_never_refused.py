@@ -10,10 +10,14 @@ their p99 is over 4 s, or if the flood's own requests wait over 10 s at p99 for 
 import asyncio
 import collections
 import itertools
+import json
 import random
 import sys
+import time
+from collections.abc import Callable
+from typing import Any
 
-from lib import *
+from lib import Cluster, say
 
 CONTROL, SECONDS, MOST_OPEN, DOCUMENTS = "control" in sys.argv, 20, 5000, 100_000
 IDS = [[str(random.randrange(DOCUMENTS)) for _ in range(200)] for _ in range(200)]
@@ -22,9 +26,11 @@ numbers = itertools.count()
 
 
 class Clients:
-    def __init__(self, cluster, request) -> None:
+    def __init__(self, cluster: Cluster, request: Callable[[], tuple[bytes, bytes]]) -> None:
         self.addresses, self.request = [n["http"].split(":") for n in cluster.nodes], request
-        self.idle, self.outcomes, self.open = collections.defaultdict(list), [], set()
+        self.idle: dict[int, list[Any]] = collections.defaultdict(list)
+        self.outcomes: list[Any] = []
+        self.open: set[Any] = set()
 
     async def ask(self) -> None:
         node, sent, (path, body) = random.randrange(3), time.time(), self.request()
@@ -47,13 +53,13 @@ class Clients:
             )
             if b"connection: close" not in head:
                 self.idle[node].append(link)
-            status = int(head[9:12])
+            status: int | str = int(head[9:12])
             status = "in part" if status == 200 and b'"error"' in text else status
         except (OSError, EOFError):
             status = 0
         self.outcomes.append((sent, time.time(), status))
 
-    async def capacity(self, seconds):
+    async def capacity(self, seconds: float) -> float:
         end = time.time() + seconds
 
         async def loop() -> None:
@@ -65,7 +71,7 @@ class Clients:
         self.outcomes.clear()
         return rate
 
-    async def offer(self, rate, seconds) -> None:
+    async def offer(self, rate: float, seconds: float) -> None:
         due = time.time()
         end = due + seconds
         while (due := due + random.expovariate(rate)) < end:
@@ -77,14 +83,14 @@ class Clients:
         if self.open:
             await asyncio.wait(self.open, timeout=120)
 
-    def p99(self):
+    def p99(self) -> float:
         return sorted(done - sent for sent, done, _ in self.outcomes)[len(self.outcomes) * 99 // 100]
 
-    def statuses(self):
+    def statuses(self) -> Any:
         return dict(collections.Counter(status for *_, status in self.outcomes))
 
 
-async def story(c):
+async def story(c: Cluster) -> Any:
     flood = Clients(c, lambda: (b"/orders/_mget", random.choice(READS)))
     writes = Clients(c, lambda: (b"/orders/_doc/new-%d" % next(numbers), b'{"amount":1}'))
     rewrites = Clients(c, lambda: (b"/orders/_doc/status", b'{"amount":%d}' % next(numbers)))
@@ -102,10 +108,13 @@ async def story(c):
     served = sum(status == 200 and began + 5 < done < began + SECONDS for _, done, status in flood.outcomes) / (
         SECONDS - 5
     )
-    failed = lambda some: sum(status not in (200, 201) for *_, status in some.outcomes)
-    told = lambda some, name: (
-        f"{failed(some)} of {len(some.outcomes)} {name} failed, with a p99 of {some.p99():.1f} s; "
-    )
+
+    def failed(some: Any) -> Any:
+        return sum(status not in (200, 201) for *_, status in some.outcomes)
+
+    def told(some: Any, name: str) -> str:
+        return f"{failed(some)} of {len(some.outcomes)} {name} failed, with a p99 of {some.p99():.1f} s; "
+
     text = (
         told(writes, "new documents")
         + told(rewrites, "writes to one document")

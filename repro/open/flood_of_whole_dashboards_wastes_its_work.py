@@ -8,29 +8,36 @@ At least 70% of that capacity must be served.
 
 import asyncio
 import collections
+import json
+import os
 import random
 import sys
+import time
+from collections.abc import Callable
+from typing import Any
 
-from lib import *
+from lib import Cluster, say
 from lib.dashboards import JOIN, Shop
 
 CONTROL, SECONDS, MOST_OPEN = "control" in sys.argv, 30, 5000
 
 
-def panel():
+def panel() -> dict[str, str]:
     return {
         "query": f"SELECT s.category, count(DISTINCT o.note) {JOIN} WHERE s.country = 'c{random.randrange(20)}' GROUP BY 1"
     }
 
 
-def request():
+def request() -> tuple[bytes, bytes]:
     return b"/_sql", json.dumps(panel() if CONTROL else {"queries": [panel() for _ in range(12)]}).encode()
 
 
 class Clients:
-    def __init__(self, cluster, request) -> None:
+    def __init__(self, cluster: Cluster, request: Callable[[], tuple[bytes, bytes]]) -> None:
         self.addresses, self.request = [n["http"].split(":") for n in cluster.nodes], request
-        self.idle, self.outcomes, self.open = collections.defaultdict(list), [], set()
+        self.idle: dict[int, list[Any]] = collections.defaultdict(list)
+        self.outcomes: list[Any] = []
+        self.open: set[Any] = set()
 
     async def ask(self) -> None:
         node, sent, (path, body) = random.randrange(3), time.time(), self.request()
@@ -53,13 +60,13 @@ class Clients:
             )
             if b"connection: close" not in head:
                 self.idle[node].append(link)
-            status = int(head[9:12])
+            status: int | str = int(head[9:12])
             status = "in part" if status == 200 and b'"error"' in text else status
         except (OSError, EOFError):
             status = 0
         self.outcomes.append((sent, time.time(), status))
 
-    async def capacity(self, seconds):
+    async def capacity(self, seconds: float) -> float:
         end = time.time() + seconds
 
         async def loop() -> None:
@@ -71,7 +78,7 @@ class Clients:
         self.outcomes.clear()
         return rate
 
-    async def offer(self, rate, seconds) -> None:
+    async def offer(self, rate: float, seconds: float) -> None:
         due = time.time()
         end = due + seconds
         while (due := due + random.expovariate(rate)) < end:
@@ -83,14 +90,14 @@ class Clients:
         if self.open:
             await asyncio.wait(self.open, timeout=120)
 
-    def p99(self):
+    def p99(self) -> float:
         return sorted(done - sent for sent, done, _ in self.outcomes)[len(self.outcomes) * 99 // 100]
 
-    def statuses(self):
+    def statuses(self) -> Any:
         return dict(collections.Counter(status for *_, status in self.outcomes))
 
 
-async def story(c):
+async def story(c: Cluster) -> Any:
     flood = Clients(c, request)
     capacity = await flood.capacity(50)
     say(f"capacity {capacity:.0f} requests a second")

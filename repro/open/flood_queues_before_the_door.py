@@ -9,10 +9,16 @@ and the other team's median must stay under 1 s, as `bin/cutline check` has it.
 
 import asyncio
 import collections
+import json
+import os
 import random
+import struct
 import sys
+import time
+from collections.abc import Callable
+from typing import Any
 
-from lib import *
+from lib import Cluster, say
 from lib.dashboards import JOIN, Shop
 
 CONTROL, SECONDS, MOST_OPEN = "control" in sys.argv, 25, 3000
@@ -24,7 +30,7 @@ LISTS = [
 ]
 
 
-async def over_http(link, query, team):
+async def over_http(link: Any, query: str, team: str) -> Any:
     body = json.dumps({"query": query, "application_name": team}).encode()
     link[1].write(
         b"POST /_sql HTTP/1.1\r\nHost: 127.0.0.1\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n"
@@ -39,23 +45,25 @@ async def over_http(link, query, team):
     return int(head[9:12])
 
 
-async def over_sql(link, query, team) -> int:
+async def over_sql(link: Any, query: str, team: str) -> int:
     link[1].write(b"Q" + struct.pack("!I", len(query) + 5) + query.encode() + b"\0")
     text = await link[0].readuntil(b"Z\0\0\0\5I")
     return 200 if b"SERROR" not in text else 429 if b"\0C53" in text else 500
 
 
 class Clients:
-    def __init__(self, cluster, port, team, query) -> None:
+    def __init__(self, cluster: Cluster, port: str, team: str, query: Callable[[], str]) -> None:
         self.addresses, self.port, self.team, self.query = (
             [n[port].split(":") for n in cluster.nodes],
             port,
             team,
             query,
         )
-        self.idle, self.outcomes, self.open = collections.defaultdict(list), [], set()
+        self.idle: dict[int, list[Any]] = collections.defaultdict(list)
+        self.outcomes: list[Any] = []
+        self.open: set[Any] = set()
 
-    async def connect(self, node):
+    async def connect(self, node: int) -> Any:
         link = await asyncio.open_connection(self.addresses[node][0], int(self.addresses[node][1]))
         if self.port == "sql":
             body = (
@@ -78,7 +86,7 @@ class Clients:
             status = 0
         self.outcomes.append((sent, time.time(), status))
 
-    async def capacity(self, seconds):
+    async def capacity(self, seconds: float) -> float:
         end = time.time() + seconds
 
         async def loop() -> None:
@@ -90,7 +98,7 @@ class Clients:
         self.outcomes.clear()
         return rate
 
-    async def offer(self, rate) -> None:
+    async def offer(self, rate: float) -> None:
         due = time.time()
         end = due + SECONDS
         while (due := due + random.expovariate(rate)) < end:
@@ -102,12 +110,12 @@ class Clients:
         if self.open:
             await asyncio.wait(self.open, timeout=90)
 
-    def took(self, part):
+    def took(self, part: float) -> float:
         times = sorted(done - sent for sent, done, _ in self.outcomes)
         return times[int(len(times) * part)]
 
 
-async def story(c) -> int:
+async def story(c: Cluster) -> int:
     flood = Clients(c, "sql" if CONTROL else "http", "reports", lambda: random.choice(LISTS))
     light = Clients(
         c, "http", "support", lambda: f"SELECT amount AS a{random.randrange(10**9)} FROM orders WHERE _id = '5'"

@@ -11,10 +11,13 @@ CUTLINE_JAVA_OPTS=-XX:-SkipTier2IfPossible or -XX:-AOTCompileEagerly tries the c
 import asyncio
 import collections
 import itertools
+import os
 import random
 import sys
+import time
+from typing import Any
 
-from lib import *
+from lib import Cluster, say
 
 CORES, SECONDS, MOST_OPEN = sorted(os.sched_getaffinity(0)), 30, 4000
 if len(CORES) < 4:
@@ -32,9 +35,11 @@ ids = itertools.count()
 
 
 class Clients:
-    def __init__(self, cluster, path, body) -> None:
+    def __init__(self, cluster: Cluster, path: bytes, body: Any) -> None:
         self.addresses, self.path, self.body = [n["http"].split(":") for n in cluster.nodes], path, body
-        self.idle, self.outcomes, self.open = collections.defaultdict(list), [], set()
+        self.idle: dict[int, list[Any]] = collections.defaultdict(list)
+        self.outcomes: list[Any] = []
+        self.open: set[Any] = set()
 
     async def ask(self) -> None:
         node, sent, body = random.randrange(3), time.time(), self.body()
@@ -62,7 +67,7 @@ class Clients:
             served = False
         self.outcomes.append((time.time() - sent, served))
 
-    async def offer(self, rate) -> None:
+    async def offer(self, rate: float) -> None:
         due = time.time()
         end = due + SECONDS
         while (due := due + random.expovariate(rate)) < end:
@@ -74,18 +79,18 @@ class Clients:
         if self.open:
             await asyncio.wait(self.open, timeout=60)
 
-    def p99(self):
+    def p99(self) -> float:
         return sorted(took for took, _ in self.outcomes)[len(self.outcomes) * 99 // 100]
 
 
-def used(c):
+def used(c: Cluster) -> Any:
     return (
         sum(int(t) for n in c.nodes for t in open(f"/proc/{n['pid']}/stat").read().rpartition(")")[2].split()[11:13])
         / 100
     )
 
 
-async def story(c):
+async def story(c: Cluster) -> Any:
     bulks = Clients(
         c,
         b"/flood/_bulk",

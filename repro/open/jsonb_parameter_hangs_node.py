@@ -10,6 +10,7 @@ import collections
 import os
 import struct
 import sys
+from typing import Any
 
 from lib import Cluster, Pg, brief, say, spawn
 from lib.verdict import end, must
@@ -24,9 +25,9 @@ with Cluster(1, heap="2g") as cluster:
     cluster.load("orders", 10, lambda i: {"n": i})
     must("a query", cluster.sql(0, "SELECT count(*) FROM orders"))
 
-    outcomes = []
+    outcomes: list[Any] = []
 
-    def send(session) -> None:
+    def send(session: Any) -> None:
         if "http" in sys.argv:
             status = cluster.sql(0, QUERY, timeout=10, params=[VALUE], statement_timeout="2s")[0]
             outcomes.append(f"status {status}" if status else LATE)

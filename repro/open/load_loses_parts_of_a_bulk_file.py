@@ -11,6 +11,7 @@ import json
 import os
 import subprocess
 import sys
+from typing import Any
 
 from lib import PORT, PRODUCT, SCRATCH, Cluster, Pg, say
 from lib.verdict import end
@@ -40,7 +41,7 @@ UPSERTS = [
 ]
 
 # The lines, the options, a query, and its rows.
-CASES = {
+CASES: dict[str, Any] = {
     "types": (
         HITS,
         [],

@@ -9,6 +9,7 @@ import datetime
 import os
 import subprocess
 import sys
+from typing import Any
 
 from lib import PORT, PRODUCT, SCRATCH, Cluster, Pg, say
 from lib.verdict import end
@@ -17,7 +18,7 @@ CONTROL = "control" in sys.argv
 REFUSED = None
 
 # The pattern, and each cell with its instant. A name that has several meanings has none.
-FILES = {
+FILES: dict[str, Any] = {
     "go": (
         "yyyy-MM-dd HH:mm:ss Z z",
         [

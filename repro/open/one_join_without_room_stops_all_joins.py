@@ -6,7 +6,12 @@ answered. A minute later, with nothing else running, the usual mix must be answe
 `control` leaves that query out. `restart` also restarts both nodes after it. It takes about 8 minutes on 8 cores: see scale_model.py.
 """
 
-from lib.scale_model import *
+import sys
+import time
+
+from lib import brief, say
+from lib.scale_model import Model
+from lib.verdict import end
 
 REGIONS = """SELECT b.region, b.tier, count(*), sum(o.amount_cents) FROM orders o JOIN buyers b ON o.buyer_id = b.buyer_id
              WHERE o.created_at >= '2026-07-01' GROUP BY 1, 2 ORDER BY 1, 2"""

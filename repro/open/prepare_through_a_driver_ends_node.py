@@ -9,6 +9,7 @@ With the argument `apart` another Parse comes between a statement's Parse and it
 
 import sys
 import time
+from typing import Any
 
 from lib import Cluster, Pg, brief, say
 from lib.verdict import end
@@ -19,7 +20,9 @@ if "apart" in sys.argv:
 
 with Cluster(1, heap="500m") as cluster:
     cluster.create("orders", 2, {"n": "long", "note": "keyword"}, replicas=0)
-    session, kept, outcome = Pg(cluster, 0), 0, []
+    session = Pg(cluster, 0)
+    kept = 0
+    outcome: list[Any] | str = []
     while kept < 1000 and not isinstance(outcome, str):
         text = f"PREPARE p{kept} AS {QUERY}"
         try:

@@ -8,15 +8,21 @@ and the alias moves to it while the usual mix runs. Joins may be slow or refused
 It takes about 10 minutes on 8 cores: see scale_model.py.
 """
 
-from lib.scale_model import *
-from lib.verdict import must
+import os
+import shutil
+import sys
+import time
+
+from lib import PORT, SCRATCH, Cluster, brief, say, spawn
+from lib.scale_model import Model
+from lib.verdict import end, must
 
 SNAPSHOTS = f"{SCRATCH}/snapshots-{PORT}"
 shutil.rmtree(SNAPSHOTS, ignore_errors=True)
 os.makedirs(SNAPSHOTS)
 
 
-def restore(c, name) -> None:
+def restore(c: Cluster, name: str) -> None:
     must(
         f"restoring {name}",
         c.call(

@@ -7,7 +7,12 @@ once the reshape has ended the mix must be answered as it was before.
 `control` leaves the reshape out. It takes about 12 minutes on 8 cores: see scale_model.py.
 """
 
-from lib.scale_model import *
+import sys
+import time
+
+from lib import brief, say, spawn
+from lib.scale_model import Model
+from lib.verdict import end
 
 with Model() as c:
     c.warm()

@@ -11,6 +11,7 @@ import json
 import ssl
 import sys
 import time
+from typing import Any
 
 from lib import say
 from lib.secured import KEYS, PASSWORD, Secured
@@ -35,14 +36,14 @@ with Secured(1) as cluster:
         "Content-Type": "application/json",
     }
 
-    def call(method, path, body):
+    def call(method: str, path: str, body: Any) -> Any:
         link.request(method, path, json.dumps(body), headers)
         reply = link.getresponse()
         return reply.status, json.load(reply)
 
-    seen = []
+    seen: list[Any] = []
 
-    def count(**options) -> None:
+    def count(**options: Any) -> None:
         status, answer = call("POST", "/_sql", {"query": "SELECT count(*) FROM orders", **options})
         say(options, status, answer.get("rows"), answer.get("cut"))
         if status == 200:

@@ -8,6 +8,7 @@ With the argument `control` the right is to an index that the pattern does not m
 
 import collections
 import sys
+from typing import Any
 
 from lib import brief, say
 from lib.secured import PASSWORD, Secured
@@ -25,7 +26,8 @@ with Secured(1) as cluster:
     for change in (f'GRANT SELECT ON "{OTHER}" TO ana', f'REVOKE SELECT ON "{OTHER}" FROM ana'):
         cluster.user = "ana"
         status, page = cluster.call(0, "POST", "/logs-*/_search?scroll=1m", {"size": 7})
-        hits, pages = collections.Counter(), 0
+        hits: collections.Counter[Any] = collections.Counter()
+        pages = 0
         while status == 200 and page["hits"]["hits"] and pages < 100:
             hits.update((hit["_index"], hit["_id"]) for hit in page["hits"]["hits"])
             pages += 1

@@ -9,6 +9,8 @@ With `hot` nobody counts, and the slow node's bulks have one document in common.
 import itertools
 import sys
 import time
+from collections.abc import Callable
+from typing import Any
 
 from lib import Cluster, say, spawn
 from lib.links import Links, assembler
@@ -32,7 +34,7 @@ def bulk(node: int) -> None:
     )
 
 
-def every(gap: float, work, *args) -> None:
+def every(gap: float, work: Callable[..., Any], *args: Any) -> None:
     due = time.time()
     while running:
         spawn(work, *args)

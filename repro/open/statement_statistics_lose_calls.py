@@ -5,6 +5,7 @@ With the argument `control` there are 700 shapes.
 """
 
 import sys
+from typing import Any
 
 from lib import Cluster, Pg, say, spawn
 from lib.verdict import end
@@ -12,9 +13,9 @@ from lib.verdict import end
 SHAPES = 700 if "control" in sys.argv else 950
 
 with Cluster(5, heap="300m") as cluster:
-    errors = []
+    errors: list[Any] = []
 
-    def run_all(n) -> None:
+    def run_all(n: int) -> None:
         session = Pg(cluster, n)
         errors.extend(rows for i in range(SHAPES) if isinstance(rows := session.query(f"SELECT 1 AS shape_{i}"), str))
 
