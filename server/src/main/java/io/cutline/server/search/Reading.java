@@ -207,6 +207,10 @@ final class Reading implements AutoCloseable {
         }
     }
 
+    boolean wasGivenACut() {
+        return !askedCut().isEmpty();
+    }
+
     private String askedCut() {
         return request.param("cut").orElse("");
     }

@@ -11,15 +11,18 @@ import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * The next page of a scrolling search: the same search at the same cut, after the last hit. Its id holds all of that, so no node keeps
  * anything, any node serves it, and a page can be asked for twice. It runs with the rights of whoever asks.
  *
  * @param now that of the first page's date math
+ * @param fingerprint the first page's {@link Search#fingerprint}, which each later one must have. Empty once no hit can follow
  */
-record Scroll(Map<String, String> params, ObjectNode body, Instant now, long total) {
+record Scroll(Map<String, String> params, ObjectNode body, Instant now, long total, Optional<String> fingerprint) {
     /** Makes the body of the first page give each hit a place of its own in the order. */
     static void prepare(ObjectNode body) {
         Options options = new Options(body);
@@ -48,7 +51,12 @@ record Scroll(Map<String, String> params, ObjectNode body, Instant now, long tot
         next.remove("aggs");
         next.remove("aggregations");
         page.lastSortOfFullPage()
-                .ifPresentOrElse(sort -> next.putPOJO("search_after", sort), () -> next.put("size", 0));
+                .ifPresentOrElse(
+                        sort -> {
+                            next.putPOJO("search_after", sort);
+                            id.put("fingerprint", page.fingerprint());
+                        },
+                        () -> next.put("size", 0));
         return Base64.getUrlEncoder()
                 .withoutPadding()
                 .encodeToString(id.set("body", next).toString().getBytes(StandardCharsets.UTF_8));
@@ -65,14 +73,25 @@ record Scroll(Map<String, String> params, ObjectNode body, Instant now, long tot
                     params,
                     Json.asObject(json.required("body"), "a scroll's id"),
                     Instant.ofEpochMilli(json.required("now").asLong()),
-                    json.required("total").asLong());
+                    json.required("total").asLong(),
+                    Optional.ofNullable(json.path("fingerprint").textValue()));
         } catch (IllegalArgumentException _) {
             throw ErrorCode.BAD_REQUEST.error("[scroll_id] is none that a search has given");
         }
     }
 
-    Request as(Request asking) {
+    /** Call it once the page has run. */
+    void requireContinuedBy(Search page) {
+        if (fingerprint.filter(first -> !first.equals(page.fingerprint())).isPresent()) {
+            throw Search.changedMeaning();
+        }
+    }
+
+    /** @param ofTheAnswer the parameters that each page may give anew */
+    Request as(Request asking, List<String> ofTheAnswer) {
+        Map<String, String> all = new HashMap<>(params);
+        ofTheAnswer.forEach(name -> asking.param(name).ifPresent(value -> all.put(name, value)));
         return new Request(
-                params, asking.content(), asking.memory(), asking.client(), asking.caller(), asking.wantsPage());
+                all, asking.content(), asking.memory(), asking.client(), asking.caller(), asking.wantsPage());
     }
 }

@@ -3,6 +3,7 @@ package io.cutline.server.search;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.ImmutableMap;
+import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.ObjectVector;
@@ -107,6 +108,11 @@ final class Search implements Job {
 
     @Override
     public List<Step> nextRound() {
+        if (targets.indices().isEmpty() || rounds > 0) {
+            // Not sooner, since until a statement has had its cut this node's mappings may be older than the last
+            // page's.
+            requireSameMeaning();
+        }
         if (targets.indices().isEmpty()) {
             return List.of();
         }
@@ -127,6 +133,24 @@ final class Search implements Job {
         }
         rounds++;
         return Lists.concat(steps, aggregations.nextRound());
+    }
+
+    /** Without a cut, each page is of the present, and of whatever its names mean then. */
+    private void requireSameMeaning() {
+        if (reading.wasGivenACut() && sorting.continuesAnother()) {
+            throw changedMeaning();
+        }
+    }
+
+    static CutlineException changedMeaning() {
+        return ErrorCode.CUT_DOES_NOT_COVER.error(
+                "the cut, the indices or the fields of this search are no longer those of its first page. Begin again");
+    }
+
+    /** Of what the search has been taken to mean, and of the cut that it has read. */
+    String fingerprint() {
+        return sorting.fingerprint()
+                + reading.cut().map(report -> "@" + report.cut().id()).orElse("");
     }
 
     private Sql matches(Scope scope) {

@@ -90,13 +90,15 @@ public final class SearchEndpoints {
             users.add("GET POST", indices + "/_msearch", this::searchMany, params(List.of(ofAnswers)));
             users.add("GET POST", indices + "/_count", request -> count(request, countNow), params(List.of()));
         }
-        users.add("GET POST", "/_search/scroll", this::scroll, "scroll", "scroll_id", TOTAL_AS_NUMBER);
-        // No node keeps anything of a scroll.
-        users.add(
-                "DELETE",
-                "/_search/scroll",
-                _ -> Reply.of(200, Json.object().put("succeeded", true).put("num_freed", 0)),
-                "scroll_id");
+        for (String path : List.of("/_search/scroll", "/_search/scroll/{scroll_id}")) {
+            users.add("GET POST", path, this::scroll, "scroll", "scroll_id", TOTAL_AS_NUMBER);
+            // No node keeps anything of a scroll.
+            users.add(
+                    "DELETE",
+                    path,
+                    _ -> Reply.of(200, Json.object().put("succeeded", true).put("num_freed", 0)),
+                    "scroll_id");
+        }
         users.audited()
                 .add(
                         "POST",
@@ -176,29 +178,43 @@ public final class SearchEndpoints {
         boolean isSorted = !Json.oneOrMany(body.path("sort")).isEmpty();
         Scroll.prepare(body);
         Instant now = Instant.now().truncatedTo(ChronoUnit.MILLIS);
-        return page(request, body, now, search -> {
-            if (!isSorted && search.ranks()) {
-                throw Options.unsupported(
-                        "a scroll by relevance", "hits have no scores. Give a [sort], such as [_doc]");
-            }
-        });
+        return page(
+                request,
+                body,
+                now,
+                search -> {
+                    if (!isSorted && search.ranks()) {
+                        throw Options.unsupported(
+                                "a scroll by relevance", "hits have no scores. Give a [sort], such as [_doc]");
+                    }
+                },
+                _ -> {});
     }
 
     private Reply scroll(Request request) {
-        Scroll scroll = Scroll.of(
-                Options.of(bodyWith(List.of("scroll_id"), request), "a scroll", "scroll_id", "scroll")
-                        .required("scroll_id"),
-                request);
-        return page(scroll.as(request), scroll.body(), scroll.now(), search -> search.setTotal(scroll.total()));
+        ObjectNode body = bodyWith(List.of("scroll_id"), request);
+        if (!body.has("scroll_id")) {
+            body.put("scroll_id", request.segment("scroll_id"));
+        }
+        Scroll scroll =
+                Scroll.of(Options.of(body, "a scroll", "scroll_id", "scroll").required("scroll_id"), request);
+        return page(
+                scroll.as(request, List.of(TOTAL_AS_NUMBER)),
+                scroll.body(),
+                scroll.now(),
+                search -> search.setTotal(scroll.total()),
+                scroll::requireContinuedBy);
     }
 
-    private Reply page(Request request, ObjectNode body, Instant now, Consumer<Search> beforeRun) {
+    private Reply page(
+            Request request, ObjectNode body, Instant now, Consumer<Search> beforeRun, Consumer<Search> afterRun) {
         return answer(request, reading -> {
             reading.setNow(now);
             limitTime(reading, request, List.of(body));
             Search search = search(reading, targets(reading, request), body, request);
             beforeRun.accept(search);
             reading.run(search);
+            afterRun.accept(search);
             return json -> {
                 json.writeStringField("_scroll_id", Scroll.idAfter(search, request, body, reading));
                 write(json, search, request);

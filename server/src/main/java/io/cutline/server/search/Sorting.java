@@ -1,19 +1,26 @@
 package io.cutline.server.search;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.FieldOption;
 import io.cutline.core.data.FieldType;
 import io.cutline.core.data.Type;
+import io.cutline.core.wire.WireLevel;
 import io.cutline.server.http.Json;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The order of a search's hits, and where its page begins. Ties go by {@code _doc}, which is the same on every replica. */
 final class Sorting {
@@ -26,6 +33,12 @@ final class Sorting {
 
     /** A value of {@code _doc} has the sequence number, and below that the shard and the index. */
     private static final long DOCS_PER_NUMBER = (long) MAX_SHARDS * Targets.MAX_INDICES;
+
+    /** That number, and a {@link #fingerprint}. */
+    private static final Pattern MARKED_DOC = Pattern.compile("([0-9]{1,19}):(\\p{XDigit}{16})");
+
+    /** The next page may go to any node, and those of earlier builds take only the number. */
+    private static final int FINGERPRINTS_SINCE = 10;
 
     /**
      * @param field empty for {@code _doc}, and if no index has it
@@ -46,7 +59,12 @@ final class Sorting {
     private final List<Key> keys = new ArrayList<>();
     private final List<JsonNode> after;
     private final Instant now;
+    private final String fingerprint;
 
+    /** Whether a value of {@code _doc} has the {@link #fingerprint} after it. It is a plain number where that cannot change. */
+    private final boolean showsFingerprint;
+
+    /** @param targets which have been told every field that chooses the hits, and no other */
     Sorting(JsonNode sort, JsonNode searchAfter, Targets targets, Instant now) {
         this.now = now;
         for (JsonNode each : Json.oneOrMany(sort)) {
@@ -62,6 +80,27 @@ final class Sorting {
         if (!searchAfter.isMissingNode() && (!searchAfter.isArray() || keys.isEmpty() || after.size() != keys.size())) {
             throw ErrorCode.BAD_REQUEST.error("[search_after] needs a [sort], and a value for each of its keys");
         }
+        Stream<String> units = keys.stream()
+                .map(key -> key.field().map(field -> field.type().name()).orElse("") + key.inNanos());
+        fingerprint = Hashing.farmHashFingerprint64()
+                .hashString(Stream.concat(targets.identities(), units).toList().toString(), StandardCharsets.UTF_8)
+                .toString();
+        boolean mayChangeUnits =
+                keys.stream().anyMatch(key -> !key.name().startsWith("_") && targets.someIndexLacks(key.name()));
+        showsFingerprint = WireLevel.allows(FINGERPRINTS_SINCE) && (mayChangeUnits || targets.mayResolveOtherwise());
+    }
+
+    /** At one cut, a hit's {@code sort} stands for the same place among the same hits for as long as this stays the same. */
+    String fingerprint() {
+        return fingerprint;
+    }
+
+    /** Whether {@code search_after} shows that its page had another {@link #fingerprint}. */
+    boolean continuesAnother() {
+        return IntStream.range(0, after.size())
+                .filter(i -> keys.get(i).name().equals(DOC))
+                .mapToObj(i -> MARKED_DOC.matcher(after.get(i).asText()))
+                .anyMatch(marked -> marked.matches() && !marked.group(2).equals(fingerprint));
     }
 
     private void add(String name, JsonNode how, Targets targets) {
@@ -124,6 +163,13 @@ final class Sorting {
                         ? field.sql()
                         : Sql.of("(SELECT ?(e.v) FROM unnest(?) e(v))", extremeOf(field, key.byLargest()), field.sql()))
                 .orElseGet(() -> Sql.value(key.field().map(Field::type).orElse(Type.BIGINT), null));
+        if (key.field().filter(widest -> widest.type() == Type.DOUBLE).isPresent()
+                && scope.field(key.name())
+                        .filter(own -> own.type() != Type.DOUBLE)
+                        .isPresent()) {
+            // Hits show doubles, so decimals that round to the same one must tie within their index too.
+            value = Sql.of("CAST(? AS double precision)", value);
+        }
         return key.nullsFirst() || key.missing().equals("_last") || key.field().isEmpty()
                 ? value
                 : Sql.of("coalesce(?, ?)", value, read(key, key.missing()));
@@ -187,7 +233,9 @@ final class Sorting {
     }
 
     private static Sql isAfterDoc(Key key, JsonNode last, Scope scope) {
-        long doc = new Options(Json.object().set("search_after", last)).whole("search_after", -1, 0, Long.MAX_VALUE);
+        Matcher marked = MARKED_DOC.matcher(last.asText());
+        JsonNode number = marked.matches() ? TextNode.valueOf(marked.group(1)) : last;
+        long doc = new Options(Json.object().set("search_after", number)).whole("search_after", -1, 0, Long.MAX_VALUE);
         Sql seqNo = Sql.value(Type.BIGINT, doc / DOCS_PER_NUMBER);
         return Sql.of(
                 key.descending()
@@ -229,7 +277,8 @@ final class Sorting {
         for (Key key : keys) {
             Object value = row.get(3 + shown.size());
             if (key.name().equals(DOC)) {
-                value = (Long) row.get(0) * DOCS_PER_NUMBER + (Long) row.get(1) * Targets.MAX_INDICES + placeOf(row);
+                long doc = (Long) row.get(0) * DOCS_PER_NUMBER + (Long) row.get(1) * Targets.MAX_INDICES + placeOf(row);
+                value = showsFingerprint ? doc + ":" + fingerprint : (Object) doc;
             } else if (value instanceof Boolean flag) {
                 value = flag ? 1 : 0;
             } else if (value instanceof Long micros && key.field().orElseThrow().kind() == Field.Kind.DATE) {

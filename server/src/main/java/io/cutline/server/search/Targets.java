@@ -178,6 +178,37 @@ public final class Targets {
                                 .anyMatch(field -> index.mapping().field(field).isEmpty()));
     }
 
+    /**
+     * What the names and the fields have been taken for, as far as that can change while the cut stays. Rights go by the present, and so
+     * does the mapping, whose late fields cover earlier documents.
+     */
+    Stream<String> identities() {
+        return indices.stream()
+                .map(index -> index.uuid() + " " + index.epoch() + " "
+                        + fieldsThatMayComeLate()
+                                .filter(field -> index.mapping().field(field).isPresent())
+                                .toList());
+    }
+
+    /** Whether the same request at the same cut may yet get other {@link #identities}. */
+    boolean mayResolveOtherwise() {
+        boolean goesByRights = !caller.rights().equals(Caller.UNRESTRICTED.rights())
+                && names.stream().anyMatch(name -> name.contains("*"));
+        return goesByRights || fieldsThatMayComeLate().anyMatch(this::someIndexLacks);
+    }
+
+    /** No document so far has a field that {@link #use} has let pass unmapped, unless it is a sub-field, which documents never name. */
+    private Stream<String> fieldsThatMayComeLate() {
+        return fieldsUsed.stream()
+                .filter(field ->
+                        !field.startsWith("_") && (!fieldsChecked.contains(field) || field.endsWith(".keyword")))
+                .sorted();
+    }
+
+    boolean someIndexLacks(String field) {
+        return indices.stream().anyMatch(index -> index.mapping().field(field).isEmpty());
+    }
+
     /** Notes that the answer depends on the aliases of its indices, and not only on which those are. */
     void noteAliases() {
         namesOfThen.ifPresent(then -> then.requireKnown("*"));
