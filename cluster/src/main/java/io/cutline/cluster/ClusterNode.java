@@ -41,6 +41,7 @@ import io.cutline.core.rpc.ThreadScheduler;
 import io.cutline.core.rpc.Transport;
 import io.cutline.core.settings.NodeSetting;
 import io.cutline.core.settings.NodeSettings;
+import io.cutline.metadata.ClusterState;
 import io.cutline.metadata.Incarnation;
 import io.cutline.metadata.MetadataBlob;
 import io.cutline.metadata.MetadataView;
@@ -146,7 +147,7 @@ public final class ClusterNode implements AutoCloseable {
                 health,
                 own(new ThreadScheduler("second clock", BootClock::nanoTime)),
                 InstantSource.system(),
-                () -> catalog().state());
+                () -> catalog() == null ? ClusterState.EMPTY : catalog().state());
         transport.tellOfClocks(secondClock::hear);
         Incarnation incarnation = Incarnations.of(config.bind(), folder.lockFile());
         catalog = new MetadataClient(

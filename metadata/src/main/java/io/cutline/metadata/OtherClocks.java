@@ -8,7 +8,8 @@ import java.util.function.Supplier;
 public interface OtherClocks {
     String UNVOUCHED = "this node reaches no other, so it cannot be sure how old its cuts are";
 
-    Duration CATCH_UP_PATIENCE = Duration.ofSeconds(1);
+    /** A lease serves without the metadata, so whatever it decides goes on after this long with no word from the others. */
+    Duration CATCH_UP_PATIENCE = Duration.ofSeconds(3);
 
     /** A quorum that is too slow to confirm its leader may still commit. */
     Duration SLOW_QUORUM_PATIENCE = Duration.ofSeconds(4);
@@ -34,9 +35,15 @@ public interface OtherClocks {
         return Check.NONE;
     }
 
-    /** As {@link #check}, for what must go on even on a node that reaches nobody. Read the lease once the future has completed. */
+    /**
+     * As {@link #check}, by peers that meet every majority of the metadata's voters. It goes on even on a node that reaches nobody. Read the
+     * lease once the future has completed.
+     */
     default Supplier<CompletableFuture<?>> catchUp() {
-        Check check = areOutOfReach() ? Check.NONE : check();
+        return catchUpBy(areOutOfReach() ? Check.NONE : check());
+    }
+
+    static Supplier<CompletableFuture<?>> catchUpBy(Check check) {
         return () -> check.outcome(CATCH_UP_PATIENCE).exceptionally(_ -> false);
     }
 
@@ -45,8 +52,12 @@ public interface OtherClocks {
         return CompletableFuture.completedFuture(true);
     }
 
-    /** As {@link #vouchFor}, for what must go on even on a node that reaches nobody. */
+    /** As {@link #vouchFor}, before a lease decides a reply. In a small cluster it waits for voters too. It goes on even with nobody in reach. */
     default CompletableFuture<?> catchUpWith(long nanos) {
+        return vouchIfInReach(nanos);
+    }
+
+    private CompletableFuture<?> vouchIfInReach(long nanos) {
         return areOutOfReach() ? CompletableFuture.completedFuture(null) : vouchFor(nanos, CATCH_UP_PATIENCE);
     }
 
@@ -57,7 +68,7 @@ public interface OtherClocks {
      */
     default CompletableFuture<Boolean> vouchForLeader(long nanos, CompletableFuture<Boolean> confirmation) {
         return confirmation.thenCompose(confirmed ->
-                confirmed ? catchUpWith(nanos).thenApply(_ -> true) : vouchFor(nanos, SLOW_QUORUM_PATIENCE));
+                confirmed ? vouchIfInReach(nanos).thenApply(_ -> true) : vouchFor(nanos, SLOW_QUORUM_PATIENCE));
     }
 
     /** Whether a check has run out of patience, and no peer has answered since. */

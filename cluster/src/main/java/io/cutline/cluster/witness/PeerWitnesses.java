@@ -6,7 +6,6 @@ import io.cutline.core.rpc.Transport;
 import io.cutline.core.wire.Since;
 import io.cutline.metadata.ClusterState;
 import io.cutline.metadata.MetadataView;
-import io.cutline.metadata.OtherClocks;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -27,7 +26,7 @@ public final class PeerWitnesses {
 
     private static final long MOST_USUAL_NANOS = Duration.ofMillis(100).toNanos();
     private static final int WIDEN_BY = 3;
-    private static final Duration PATIENCE = OtherClocks.CATCH_UP_PATIENCE;
+    private static final Duration PATIENCE = Duration.ofSeconds(1);
     private static final Duration TRY_AGAIN_EVERY = Duration.ofMillis(200);
     private static final Duration CALL_LIMIT = Duration.ofSeconds(5);
 

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 
 /**
  * Compares this node's clock with those in its peers' replies. A peer can speak only for the time since it was first heard, so they take over
@@ -36,12 +37,15 @@ final class PeerClocks {
     }
 
     private final LostTime lost;
+    private final LongSupplier votersVouchedNanos;
     private final Map<Long, Witness> byClock = new HashMap<>();
     private volatile long vouchedNanos = Long.MIN_VALUE;
     private final LatestTwo twice = new LatestTwo();
     private long steppedNanos = Long.MIN_VALUE;
 
-    PeerClocks(LostTime lost) {
+    /** @param votersVouchedNanos as {@link #vouchedNanos}, even if several peers have stood still together with this node */
+    PeerClocks(LostTime lost, LongSupplier votersVouchedNanos) {
+        this.votersVouchedNanos = votersVouchedNanos;
         this.lost = lost;
     }
 
@@ -65,10 +69,11 @@ final class PeerClocks {
         twice.raiseSecondTo(vouchedNanos);
     }
 
-    void hear(ClockReading reading, long nowNanos) {
+    /** False if the reading says nothing. */
+    boolean hear(ClockReading reading, long nowNanos) {
         // A call that was under way during a stop may have been answered on either side of it.
         if (reading.sentNanos() <= steppedNanos) {
-            return;
+            return false;
         }
         Witness witness = witness(reading, nowNanos);
         long most = reading.peerNanos() - reading.sentNanos();
@@ -78,7 +83,7 @@ final class PeerClocks {
             long gain = least - witness.leadNanos;
             // The peer that has vouched last may have stood still too.
             lost.add(
-                    Math.min(vouchedNanos, vouchedTwiceNanos()),
+                    Math.min(Math.min(vouchedNanos, vouchedTwiceNanos()), votersVouchedNanos.getAsLong()),
                     nowNanos,
                     most - witness.leadNanos + witness.errorNanos);
             steppedNanos = nowNanos;
@@ -96,6 +101,7 @@ final class PeerClocks {
         if (witness.sinceNanos <= vouchedTwiceNanos()) {
             twice.add(witness.node, reading.sentNanos());
         }
+        return true;
     }
 
     private Witness witness(ClockReading reading, long nowNanos) {

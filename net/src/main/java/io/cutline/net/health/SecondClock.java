@@ -10,11 +10,11 @@ import io.cutline.net.transport.ClockReading;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -25,6 +25,7 @@ import java.util.stream.Stream;
  * only for a caller that gets no reply otherwise. Callers share their probes. Thread-safe.
  *
  * <p>The nearest peer may share this node's host, and so its stops. Where three others are up, two must therefore vouch for each {@link #check}.
+ * Where a lease decides, {@link VoterClocks} must too. If those stay silent, they are not waited for again until they have been heard.
  */
 public final class SecondClock implements OtherClocks {
     /** When callers have waited this long, more peers are asked. So a peer that turns slow or dies costs about this much, once. */
@@ -42,8 +43,16 @@ public final class SecondClock implements OtherClocks {
 
     private static final long WRITE_OFF_AFTER_NANOS = Duration.ofMillis(400).toNanos();
 
+    /** A voter can speak only for the time since it was first heard. */
+    private static final long MEET_VOTERS_AFTER_NANOS = Duration.ofMinutes(1).toNanos();
+
     private record Waiter(
-            long beganNanos, long sinceNanos, long untilNanos, int peers, CompletableFuture<Void> vouched) {}
+            long beganNanos,
+            long sinceNanos,
+            long untilNanos,
+            int peers,
+            boolean needsVoters,
+            CompletableFuture<Void> vouched) {}
 
     private final String self;
     private final PeerHealth health;
@@ -52,7 +61,7 @@ public final class SecondClock implements OtherClocks {
     private final Supplier<ClusterState> state;
     private final LostTime byPeers = new LostTime();
     private final LostTime byWall = new LostTime();
-    private final PeerClocks peers = new PeerClocks(byPeers);
+    private final PeerClocks peers = new PeerClocks(byPeers, this::votersVouchedNanos);
     private final List<Waiter> waiters = new ArrayList<>();
     private volatile long wallLeadNanos = Long.MAX_VALUE;
 
@@ -62,6 +71,14 @@ public final class SecondClock implements OtherClocks {
     /** Whether the last caller needed no probe. The next is then likely to need none, and sends any only when it has to wait. */
     private volatile boolean repliesCome;
 
+    private final VoterClocks voterClocks;
+    private volatile boolean hasNeededVoters;
+    private volatile boolean votersOutOfReach;
+    private long votersProbedNanos = Long.MIN_VALUE;
+
+    /** As {@link #repliesCome}, of enough voters. */
+    private volatile boolean votersReply;
+
     private volatile boolean outOfReach;
     private Optional<String> quickest = Optional.empty();
     private List<String> quickestTwo = List.of();
@@ -70,7 +87,7 @@ public final class SecondClock implements OtherClocks {
     private volatile Optional<String> bystander = Optional.empty();
 
     /** When each peer last answered a task. */
-    private final Map<String, Long> taskNanos = new HashMap<>();
+    private final Map<String, Long> taskNanos = new ConcurrentHashMap<>();
 
     private volatile boolean oneReplyComes;
     private int probedPeers;
@@ -85,6 +102,8 @@ public final class SecondClock implements OtherClocks {
         this.scheduler = scheduler;
         this.wallClock = wallClock;
         this.state = state;
+        voterClocks = new VoterClocks(self);
+        scheduler.repeat(Duration.ofSeconds(2), this::meetVoters);
         // Often, so that a step is not held against what came long after it.
         scheduler.repeat(Duration.ofMillis(200), this::readWallClock);
     }
@@ -105,6 +124,25 @@ public final class SecondClock implements OtherClocks {
     public long withLosses(long nanos) {
         readWallClock();
         return nanos + byPeers.total() + byWall.total();
+    }
+
+    private VoterClocks.Voters voters() {
+        return voterClocks.in(state.get());
+    }
+
+    private long votersVouchedNanos() {
+        VoterClocks.Voters voters = voters();
+        return voters.vouchForQueries() && !votersOutOfReach ? voterClocks.vouchedNanos(voters) : Long.MAX_VALUE;
+    }
+
+    private void meetVoters() {
+        VoterClocks.Voters voters = voters();
+        if (hasNeededVoters || voters.isClusterSmall()) {
+            long sinceNanos = scheduler.nanoTime() - (votersOutOfReach ? 0 : MEET_VOTERS_AFTER_NANOS);
+            voterClocks.silentSince(sinceNanos, voters).stream()
+                    .filter(voters.state()::isUp)
+                    .forEach(node -> health.peer(node).probePatiently());
+        }
     }
 
     private void readWallClock() {
@@ -131,10 +169,16 @@ public final class SecondClock implements OtherClocks {
     public void hear(ClockReading reading) {
         List<Waiter> served = List.of();
         int othersNeed = 0;
+        boolean othersNeedVoters = false;
         synchronized (this) {
             boolean isFirst = !isVouched(reading.sentNanos(), 1);
             long twiceNanos = peers.vouchedTwiceNanos();
-            peers.hear(reading, scheduler.nanoTime());
+            if (peers.hear(reading, scheduler.nanoTime())) {
+                voterClocks.hear(reading.node(), reading.sentNanos());
+            }
+            if (votersOutOfReach) {
+                votersOutOfReach = !voterClocks.vouchFor(scheduler.nanoTime() - CATCH_UP_PATIENCE.toNanos(), voters());
+            }
             outOfReach = false;
             if (reading.rpc().name().equals(Peer.PROBE.name())) {
                 // Of probes that went out together, each was sent a moment after the last.
@@ -154,11 +198,15 @@ public final class SecondClock implements OtherClocks {
                 taskNanos.put(reading.node(), reading.sentNanos());
             }
             if (!waiters.isEmpty()) {
-                served = take(waiter -> isVouched(waiter.beganNanos(), waiter.peers()));
+                served = take(waiter -> isVouched(waiter.beganNanos(), waiter.peers(), waiter.needsVoters()));
             }
             for (Waiter waiter : waiters) {
                 othersNeed = waiter.beganNanos() > probedNanos ? Math.max(othersNeed, waiter.peers()) : othersNeed;
+                othersNeedVoters |= waiter.needsVoters() && waiter.beganNanos() > votersProbedNanos;
             }
+        }
+        if (othersNeedVoters) {
+            probeVotersAfter(scheduler.nanoTime());
         }
         if (othersNeed > 0) {
             probeAfter(scheduler.nanoTime(), othersNeed);
@@ -180,6 +228,10 @@ public final class SecondClock implements OtherClocks {
         return peers.vouchedNanos() >= nanos && (byPeers == 1 || peers.vouchedTwiceNanos() >= nanos);
     }
 
+    private boolean isVouched(long nanos, int byPeers, boolean byVoters) {
+        return isVouched(nanos, byPeers) && (!byVoters || votersOutOfReach || voterClocks.vouchFor(nanos, voters()));
+    }
+
     @Override
     public boolean areOutOfReach() {
         return outOfReach;
@@ -187,6 +239,15 @@ public final class SecondClock implements OtherClocks {
 
     @Override
     public Check check() {
+        return check(voters().vouchForQueries());
+    }
+
+    @Override
+    public Supplier<CompletableFuture<?>> catchUp() {
+        return OtherClocks.catchUpBy(outOfReach ? Check.NONE : check(true));
+    }
+
+    private Check check(boolean needsVoters) {
         if (isAlone()) {
             return Check.NONE;
         }
@@ -195,20 +256,33 @@ public final class SecondClock implements OtherClocks {
         if (!repliesCome) {
             probeAfter(beganNanos, oneReplyComes && bystander.isPresent() ? 1 : needed);
         }
+        if (needsVoters && !votersReply) {
+            probeVotersAfter(beganNanos);
+        }
         return patience -> {
+            votersReply = VoterClocks.haveAnswered(taskNanos, beganNanos, voters());
             repliesCome = tasks.byAtLeast(needed) >= beganNanos;
             oneReplyComes = tasks.byAtLeast(1) >= beganNanos;
-            return isVouched(beganNanos, needed)
+            return isVouched(beganNanos, needed, needsVoters)
                     ? CompletableFuture.completedFuture(!byPeers.wasUnknownAt(beganNanos))
-                    : await(beganNanos, patience, needed).thenApply(_ -> !byPeers.wasUnknownAt(beganNanos));
+                    : await(beganNanos, patience, needed, needsVoters)
+                            .thenApply(_ -> !byPeers.wasUnknownAt(beganNanos));
         };
+    }
+
+    @Override
+    public CompletableFuture<?> catchUpWith(long nanos) {
+        boolean needsVoters = voters().isClusterSmall();
+        return outOfReach || isVouched(nanos, 1, needsVoters) || isAlone()
+                ? CompletableFuture.completedFuture(null)
+                : await(nanos, CATCH_UP_PATIENCE, 1, needsVoters).exceptionally(_ -> null);
     }
 
     @Override
     public CompletableFuture<Boolean> vouchFor(long nanos, Duration patience) {
         return isVouched(nanos, 1) || isAlone()
                 ? CompletableFuture.completedFuture(true)
-                : await(nanos, patience, 1).handle((_, failure) -> failure == null);
+                : await(nanos, patience, 1, false).handle((_, failure) -> failure == null);
     }
 
     /** Whether two peers would still answer if one fell silent. */
@@ -229,11 +303,12 @@ public final class SecondClock implements OtherClocks {
                 && known.nodes().keySet().stream().allMatch(node -> node.equals(self) || !known.isUp(node));
     }
 
-    private CompletableFuture<Void> await(long beganNanos, Duration patience, int needed) {
+    private CompletableFuture<Void> await(long beganNanos, Duration patience, int needed, boolean needsVoters) {
         long now = scheduler.nanoTime();
-        Waiter waiter = new Waiter(beganNanos, now, now + patience.toNanos(), needed, new CompletableFuture<>());
+        Waiter waiter =
+                new Waiter(beganNanos, now, now + patience.toNanos(), needed, needsVoters, new CompletableFuture<>());
         synchronized (this) {
-            if (isVouched(beganNanos, needed)) {
+            if (isVouched(beganNanos, needed, needsVoters)) {
                 return CompletableFuture.completedFuture(null);
             }
             waiters.add(waiter);
@@ -243,8 +318,35 @@ public final class SecondClock implements OtherClocks {
                 scheduler.schedule(WIDEN_AFTER, this::widen);
             }
         }
-        probeAfter(beganNanos, needed);
+        if (!isVouched(beganNanos, needed)) {
+            probeAfter(beganNanos, needed);
+        }
+        if (needsVoters) {
+            probeVotersAfter(beganNanos);
+        }
         return waiter.vouched();
+    }
+
+    /** Callers share these probes as they do the others. */
+    private void probeVotersAfter(long beganNanos) {
+        hasNeededVoters = true;
+        VoterClocks.Voters voters = voters();
+        synchronized (this) {
+            long now = scheduler.nanoTime();
+            boolean areShared = votersProbedNanos >= beganNanos
+                    || (!voterClocks.vouchFor(votersProbedNanos, voters)
+                            && now - votersProbedNanos < MOST_SHARING_NANOS)
+                    || (probedNanos >= beganNanos && voters.areAmongAny(probedPeers));
+            if (areShared || votersOutOfReach || voters.areAmongAny(1)) {
+                return;
+            }
+            votersProbedNanos = now;
+        }
+        List<String> silent = voterClocks.silentSince(beganNanos, voters);
+        int missing = voters.needed() - (voters.others().size() - silent.size());
+        silent.stream()
+                .limit(Math.max(0, missing))
+                .forEach(node -> health.peer(node).probeAfresh());
     }
 
     private void probeAfter(long beganNanos, int needed) {
@@ -283,14 +385,27 @@ public final class SecondClock implements OtherClocks {
             if (!waiters.isEmpty() && now - waiters.getFirst().sinceNanos() >= WRITE_OFF_AFTER_NANOS) {
                 peers.makeDoWithOne();
             }
-            served = take(waiter -> isVouched(waiter.beganNanos(), now >= waiter.untilNanos() ? 1 : waiter.peers()));
+            List<Waiter> lacking = waiters.stream()
+                    .filter(waiter -> waiter.needsVoters() && !voterClocks.vouchFor(waiter.beganNanos(), voters()))
+                    .toList();
+            if (!lacking.isEmpty() && now - lacking.getFirst().sinceNanos() >= CATCH_UP_PATIENCE.toNanos()) {
+                votersOutOfReach = true;
+            }
+            served = take(waiter -> now >= waiter.untilNanos()
+                    ? isVouched(waiter.beganNanos(), 1)
+                    : isVouched(waiter.beganNanos(), waiter.peers(), waiter.needsVoters()));
             ended = take(waiter -> alone || now >= waiter.untilNanos());
             outOfReach = outOfReach || !ended.isEmpty();
             long waitedNanos = waiters.isEmpty() ? 0 : now - waiters.getFirst().sinceNanos();
-            if (waitedNanos >= WRITE_OFF_AFTER_NANOS) {
+            if (waitedNanos >= WRITE_OFF_AFTER_NANOS
+                    && !isVouched(waiters.getFirst().beganNanos(), 1)) {
                 peers.writeOffGap(now);
             }
-            if (waitedNanos >= MOST_SHARING_NANOS) {
+            if (waitedNanos >= MOST_SHARING_NANOS
+                    && isVouched(
+                            waiters.getLast().beganNanos(), waiters.getLast().peers())) {
+                asked.addAll(voterClocks.silentSince(waiters.getLast().beganNanos(), voters()));
+            } else if (waitedNanos >= MOST_SHARING_NANOS) {
                 List<String> others = Stream.concat(peers.nodes().stream(), state.get().nodes().keySet().stream())
                         .filter(node -> !node.equals(self))
                         .distinct()

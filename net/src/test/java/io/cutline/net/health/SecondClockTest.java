@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Transport;
 import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.GroupInfo;
 import io.cutline.metadata.NodeInfo;
 import io.cutline.metadata.OtherClocks;
 import io.cutline.net.transport.ClockReading;
@@ -16,11 +17,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Node a among peers. To a, a stop of its clock is a jump of all the others. */
@@ -35,6 +39,7 @@ class SecondClockTest {
     private final SimNode a = sim.start("a");
     private final List<SimNode> processes = new ArrayList<>();
     private final Map<String, NodeInfo> nodes = new TreeMap<>();
+    private final List<String> voters = new ArrayList<>();
     private final Transport transport = new Stamping();
     private Duration wallStep = Duration.ZERO;
     private int probes;
@@ -42,7 +47,7 @@ class SecondClockTest {
             new PeerHealth(transport, a),
             a,
             () -> Instant.EPOCH.plusNanos(a.nanoTime()).plus(wallStep),
-            () -> new ClusterState(1, nodes, Map.of()));
+            () -> new ClusterState(1, nodes, Map.of(), GroupInfo.unstarted(new UUID(0, 0), 0, 0, voters)));
 
     private final class Stamping implements Transport {
         @Override
@@ -304,5 +309,83 @@ class SecondClockTest {
         Stream.of("c", "d").forEach(far -> node(far).pause());
 
         assertThat(checkWithin(Duration.ofMillis(600))).isCompletedWithValue(true);
+    }
+
+    /** Nodes a to {@code count}, of which the last five vote. The first {@code guests} share a host, and the others are given. */
+    private List<String> growAroundAHost(int count, int guests) {
+        List<String> all = IntStream.range(0, count)
+                .mapToObj(n -> Character.toString('a' + n))
+                .toList();
+        start(all.subList(3, count).toArray(String[]::new));
+        nodes.put("a", new NodeInfo("a", "", "", "", "", true, false));
+        voters.addAll(all.subList(count - 5, count));
+        List<String> others = all.subList(guests, count);
+        others.forEach(far -> sim.network().slowDown("a", far, Duration.ofMillis(3)));
+        call(all.subList(1, count).toArray(String[]::new));
+        assertThat(checkWithin(MOMENT.multipliedBy(2))).isCompletedWithValue(true);
+        return others;
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "5, 2, 150, write",
+        "5, 2, 700, write",
+        "5, 2, 2500, write",
+        "7, 3, 700, write",
+        "5, 2, 700, login",
+        "7, 3, 150, login",
+        "20, 4, 700, login",
+        "5, 2, 700, query",
+        "7, 3, 150, query"
+    })
+    void aLeaseDecidesNothingOnTheWordOfGuestsOfOneHost(int count, int guests, int millisAway, String kind) {
+        long before = a.nanoTime();
+        for (String far : growAroundAHost(count, guests)) {
+            node(far).clock().jump(STOP);
+            sim.network().slowDown("a", far, Duration.ofMillis(millisAway));
+        }
+
+        CompletableFuture<?> checked = switch (kind) {
+            case "write" -> clock.catchUpWith(a.nanoTime());
+            case "login" -> clock.catchUp().get();
+            default -> clock.check().outcome(PATIENCE);
+        };
+        CompletableFuture<Duration> lost = checked.thenApply(_ -> lostSince(before));
+        sim.run(PATIENCE);
+
+        assertThat(lost.getNow(Duration.ZERO)).isGreaterThanOrEqualTo(STOP);
+        if (kind.equals("query")) {
+            assertThat(checked.join()).as("the query begins again").isEqualTo(false);
+        }
+    }
+
+    @Test
+    void aSilentVoterHoldsUpNoWrite() {
+        for (String silent : growAroundAHost(7, 1)) {
+            node(silent).pause();
+            CompletableFuture<?> checked = clock.catchUpWith(a.nanoTime());
+            sim.run(MOMENT.multipliedBy(2));
+            assertThat(checked).isCompleted();
+            node(silent).resume();
+        }
+    }
+
+    @Test
+    void aSilentMajorityIsWaitedForOnceUntilItIsBack() {
+        List<String> others = growAroundAHost(5, 2);
+        others.forEach(far -> node(far).pause());
+        for (Duration wait : List.of(PATIENCE, MOMENT, MOMENT)) {
+            CompletableFuture<?> checked = clock.catchUpWith(a.nanoTime());
+            sim.run(wait);
+            assertThat(checked).isCompleted();
+        }
+
+        others.forEach(far -> node(far).resume());
+        sim.run(PATIENCE);
+        long before = a.nanoTime();
+        others.forEach(far -> node(far).clock().jump(STOP));
+        CompletableFuture<Duration> lost = clock.catchUpWith(before).thenApply(_ -> lostSince(before));
+        sim.run(PATIENCE);
+        assertThat(lost.getNow(Duration.ZERO)).isGreaterThanOrEqualTo(STOP);
     }
 }
