@@ -2,6 +2,7 @@ package io.cutline.shard;
 
 import io.cutline.core.data.Mapping;
 import io.cutline.core.expr.value.ZoneEdition;
+import io.cutline.core.wire.WireLevel;
 import io.cutline.shard.feed.Seal;
 import io.cutline.shard.feed.ShardFeed;
 import java.io.IOException;
@@ -29,10 +30,18 @@ public interface Shard extends AutoCloseable {
      */
     long MOST_REWRITTEN_BYTES = 12 << 20;
 
-    /** A log entry's place, and its leader's wall clock, by which tombstones expire alike on every replica. */
-    record Stamp(long logIndex, long term, long timeMillis, ZoneEdition zones) {
+    /**
+     * A log entry's place, and its leader's wall clock, by which tombstones expire alike on every replica.
+     *
+     * @param wireLevel at which the entry was made. Its writes are accepted and refused as they were at that level
+     */
+    record Stamp(long logIndex, long term, long timeMillis, int wireLevel) {
         public Stamp(long logIndex, long term, long timeMillis) {
-            this(logIndex, term, timeMillis, ZoneEdition.SHIPPED);
+            this(logIndex, term, timeMillis, WireLevel.NEWEST);
+        }
+
+        public ZoneEdition zones() {
+            return wireLevel < 8 ? ZoneEdition.JDK : ZoneEdition.SHIPPED;
         }
     }
 

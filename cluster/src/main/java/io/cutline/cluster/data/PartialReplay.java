@@ -161,7 +161,7 @@ final class PartialReplay implements ClosedLog.Entries {
         applyAsMapped(
                 keepsItsNumber
                         ? stamp
-                        : new Shard.Stamp(stamp.logIndex(), unseenTerm, stamp.timeMillis(), stamp.zones()),
+                        : new Shard.Stamp(stamp.logIndex(), unseenTerm, stamp.timeMillis(), stamp.wireLevel()),
                 met ? withoutCondition(write) : write);
         if (shard.maxSeqNo() == before) {
             tookNoNumber(write);

@@ -1,9 +1,9 @@
 package io.cutline.cluster.data;
 
 import io.cutline.core.data.Mapping;
-import io.cutline.core.expr.value.ZoneEdition;
 import io.cutline.core.wire.Added;
 import io.cutline.core.wire.Since;
+import io.cutline.core.wire.WireLevel;
 import io.cutline.raft.recovery.Machine.Position;
 import io.cutline.shard.Shard;
 import io.cutline.shard.Write;
@@ -21,19 +21,27 @@ import java.util.UUID;
  * @param mapping present where a sender knew fields that the group did not. In the log, so that every replica parses each
  *     document by the same mapping
  * @param shippedZones false below wire level 8, where dates go by each JDK's zone rules
+ * @param wireLevel that was in force when it was made, or 0 below 10
  */
 public record WriteEntry(
         long timeMillis,
         Optional<Mapping> mapping,
         List<Part> parts,
-        @Since(8) @Added(tag = 0) boolean shippedZones) {
+        @Since(8) @Added(tag = 0) boolean shippedZones,
+        @Since(10) @Added(tag = 1) int wireLevel) {
     WriteEntry(long timeMillis, Optional<Mapping> mapping, List<Part> parts) {
-        this(timeMillis, mapping, parts, true);
+        this(
+                timeMillis,
+                mapping,
+                parts,
+                true,
+                WireLevel.allows(10) ? WireLevel.ofProcess().inForce() : 0);
     }
 
     Shard.Stamp stampAt(Position position) {
-        return new Shard.Stamp(
-                position.index(), position.term(), timeMillis, shippedZones ? ZoneEdition.SHIPPED : ZoneEdition.JDK);
+        int level =
+                wireLevel > 0 ? wireLevel : shippedZones ? WireLevel.ofProcess().lastBeforeTen() : 7;
+        return new Shard.Stamp(position.index(), position.term(), timeMillis, level);
     }
 
     /** @param id the same in every attempt to send these writes, whichever others share an entry with them */

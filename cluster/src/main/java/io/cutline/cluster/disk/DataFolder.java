@@ -31,6 +31,7 @@ import org.slf4j.LoggerFactory;
  * <pre>
  * node, node.spare   the format, the node's name and its roster, twice
  * node.F-at-L        an empty file while the format is F, and the node still starts at wire level L
+ * node.from-8        an empty file, if the cluster has skipped wire level 9
  * node.probe         one byte, written over and over to time the disk
  * node.vouched       an empty file, unless an earlier build may have grown the cluster from this node alone, unknown to this disk
  * node.stop          the token of the last clean stop that the metadata was told of
@@ -59,6 +60,7 @@ public final class DataFolder implements RosterDisk, AutoCloseable {
     private static final long WORKING_BYTES = 768 << 20;
 
     private static final String LOCK = "node.lock";
+    private static final String FROM_EIGHT = "node.from-8";
 
     record Identity(String node, Optional<Roster> roster) {}
 
@@ -121,6 +123,19 @@ public final class DataFolder implements RosterDisk, AutoCloseable {
         }
     }
 
+    /** For a process that is no node, and replays a log that lies within a data folder. See {@link WireLevel#lastBeforeTen}. */
+    public static void replayAsItsNode(Path within) throws IOException {
+        for (Path root = within.toAbsolutePath(); root != null; root = root.getParent()) {
+            Path identity = root.resolve("node");
+            if (Files.isRegularFile(identity) && Files.isDirectory(root.resolve("groups"))) {
+                if (Files.exists(root.resolve(FROM_EIGHT)) || CheckedFile.formatOf(identity) <= 8) {
+                    WireLevel.ofProcess().noteSkippingNine();
+                }
+                return;
+            }
+        }
+    }
+
     /** Whether a node has kept any part of a cluster there. The folder may be in use, or missing. */
     public static boolean holdsReplicas(Path root) throws IOException {
         Path groups = root.resolve("groups");
@@ -149,6 +164,9 @@ public final class DataFolder implements RosterDisk, AutoCloseable {
                 .max()
                 .orElse(newest);
         stamped = Math.min(format, startsAt);
+        if (Files.exists(root.resolve(FROM_EIGHT))) {
+            level.noteSkippingNine();
+        }
         level.raiseTo(startsAt);
         if (identity.isEmpty()) {
             requireNothingInTheWay();
@@ -285,6 +303,10 @@ public final class DataFolder implements RosterDisk, AutoCloseable {
         synchronized (identityLock) {
             if (format < coming) {
                 int inForce = level.inForce();
+                if (inForce == 8 && coming > 9) {
+                    Durable.mark(root.resolve(FROM_EIGHT), true);
+                    level.noteSkippingNine();
+                }
                 Durable.mark(heldBack(coming, inForce), inForce < coming);
                 write(readRoster(), coming);
             }

@@ -3,6 +3,7 @@ package io.cutline.cluster.disk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cutline.core.wire.WireLevel;
 import io.cutline.metadata.GroupInfo;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -40,6 +41,22 @@ class DataFolderTest {
         DataFolder.open(root, "a").close();
         assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(root)))
                 .isEqualTo("rwx------");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {8, 9})
+    void theReleaseThatAClusterCameFromOutlivesItsUpgrade(int release, @TempDir Path home) throws IOException {
+        WireLevel before = new WireLevel(release, WireLevel.NEWEST);
+        try (DataFolder folder = DataFolder.open(home, "a", before)) {
+            folder.stamp();
+            folder.barBuildsBefore(WireLevel.NEWEST);
+            folder.stamp(WireLevel.NEWEST);
+            before.raiseTo(WireLevel.NEWEST);
+        }
+        WireLevel restarted = new WireLevel(WireLevel.OLDEST, WireLevel.NEWEST);
+        DataFolder.open(home, "a", restarted).close();
+
+        assertThat(List.of(before, restarted)).map(WireLevel::lastBeforeTen).containsOnly(release);
     }
 
     @Test

@@ -27,13 +27,17 @@ final class ZoneNameParser {
     /** @param meansLater as in {@link ZoneNames.Name} */
     record Respelled(String text, boolean meansLater) {}
 
+    private static final Respelled NOTHING = new Respelled("", false);
+
     private final DateTimeFormatter parser;
-    private final boolean readsNames;
+
+    /** Null if the format reads no names. */
+    private final GreedyZoneNames greedy;
 
     /** For a format that reads no names. */
     ZoneNameParser(DateTimeFormatter parser) {
         this.parser = parser;
-        readsNames = false;
+        greedy = null;
     }
 
     ZoneNameParser(String pattern, Function<String, DateTimeFormatter> compile) {
@@ -42,7 +46,7 @@ final class ZoneNameParser {
                         ? Matcher.quoteReplacement(piece.group())
                         : "['" + (piece.group(1).length() == "zzzz".length() ? LONG_MARK : SHORT_MARK) + "']VV[]");
         parser = compile.apply(byRegions);
-        readsNames = !byRegions.equals(pattern);
+        greedy = byRegions.equals(pattern) ? null : new GreedyZoneNames(pattern, compile);
     }
 
     /** For what {@link #respell} gives. */
@@ -50,18 +54,45 @@ final class ZoneNameParser {
         return parser;
     }
 
-    /** A text that the format cannot read with any of its names replaced stays as it is. */
+    /** By the current {@link ZoneNameMatching}. Where no choice of names fits, the parser refuses what this gives. */
     Respelled respell(String text) {
         Respelled unchanged = new Respelled(text, false);
-        if (!readsNames) {
+        if (greedy == null) {
             return unchanged;
         } else if (text.indexOf(SHORT_MARK) >= 0 || text.indexOf(LONG_MARK) >= 0) {
-            return new Respelled("", false);
+            return NOTHING;
         }
         List<ZoneNames.Found> names = ZoneNames.in(text, MOST_NAMES);
-        return names.size() > MOST_NAMES
-                ? unchanged
-                : search(new Respelled("", false), text, 0, names).orElse(unchanged);
+        if (names.isEmpty() || names.size() > MOST_NAMES) {
+            return unchanged;
+        }
+        return switch (ZoneNameMatching.current()) {
+            case GREEDY -> matchGreedily(text, names).orElse(NOTHING);
+            case BACKTRACKING -> search(NOTHING, text, 0, names).orElse(unchanged);
+            case GREEDY_FIRST ->
+                matchGreedily(text, names)
+                        .or(() -> search(NOTHING, text, 0, names))
+                        .orElse(unchanged);
+        };
+    }
+
+    private Optional<Respelled> matchGreedily(String text, List<ZoneNames.Found> names) {
+        return greedy.among(names, text).map(read -> {
+            Respelled done = NOTHING;
+            int from = 0;
+            for (ZoneNames.Found next : read) {
+                done = replacing(next, done, text, from);
+                from = next.end();
+            }
+            return new Respelled(done.text() + text.substring(from), done.meansLater());
+        });
+    }
+
+    /** @param done stands for the text before {@code from} */
+    private static Respelled replacing(ZoneNames.Found found, Respelled done, String text, int from) {
+        ZoneNames.Name name = found.name();
+        char mark = name.isLong() ? LONG_MARK : SHORT_MARK;
+        return new Respelled(done.text() + text.substring(from, found.at()) + mark + name.region(), name.meansLater());
     }
 
     /** Tries each name replaced, and then left: the ET in CET is none. */
@@ -77,12 +108,7 @@ final class ZoneNameParser {
         if (next.at() < from) {
             return search(done, text, from, rest);
         }
-        ZoneNames.Name name = next.name();
-        String replaced = done.text()
-                + text.substring(from, next.at())
-                + (name.isLong() ? LONG_MARK : SHORT_MARK)
-                + name.region();
-        return search(new Respelled(replaced, name.meansLater()), text, next.end(), rest)
+        return search(replacing(next, done, text, from), text, next.end(), rest)
                 .or(() -> search(done, text, from, rest));
     }
 }

@@ -27,6 +27,7 @@ public final class WireLevel {
     private final AtomicInteger inForce;
     private final int newest;
     private volatile boolean hasEarlierPeer;
+    private volatile boolean skipsNine;
 
     /** For tests that play several builds. Codecs go by {@link #ofProcess} alone. */
     public WireLevel(int inForce, int newest) {
@@ -42,6 +43,7 @@ public final class WireLevel {
     public static void startProcessAt(int level) {
         OF_PROCESS.inForce.set(level);
         OF_PROCESS.hasEarlierPeer = false;
+        OF_PROCESS.skipsNine = false;
     }
 
     /** Whether this process may send and store what came with that level. Once true, it stays so. */
@@ -82,6 +84,20 @@ public final class WireLevel {
 
     public int inForce() {
         return inForce.get();
+    }
+
+    /**
+     * 8 or 9. Log entries of those two look alike and were not applied alike, so they are taken for entries of the release from which the
+     * cluster came.
+     */
+    public int lastBeforeTen() {
+        // In this order, since the note comes before the rise.
+        return inForce() <= 8 || skipsNine ? 8 : 9;
+    }
+
+    /** Takes in that the cluster goes from level 8 to a later one than 9. */
+    public void noteSkippingNine() {
+        skipsNine = true;
     }
 
     /** The highest that the build knows. */

@@ -1,6 +1,7 @@
 package io.cutline.server.cli;
 
 import io.cutline.cluster.data.ForgottenReplica;
+import io.cutline.cluster.disk.DataFolder;
 import io.cutline.server.http.Json;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -29,6 +30,7 @@ final class SalvageCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
+        DataFolder.replayAsItsNode(folder);
         List<String> flaws;
         // Not System.out, which would hide a full disk.
         try (Writer out = new OutputStreamWriter(new FileOutputStream(FileDescriptor.out), StandardCharsets.UTF_8)) {

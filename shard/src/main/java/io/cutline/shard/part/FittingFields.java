@@ -2,7 +2,9 @@ package io.cutline.shard.part;
 
 import io.cutline.core.data.Column;
 import io.cutline.core.data.FieldOption;
+import io.cutline.core.data.FieldType;
 import io.cutline.core.data.Mapping;
+import io.cutline.shard.document.RereadDates;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -15,7 +17,7 @@ import java.util.stream.IntStream;
  * sources, and changes no answer. Thread-safe.
  *
  * <p>Once writes are checked against a field, only an update of a misfit makes another. So if one reader of that time sees none, no
- * later one does.
+ * later one does. The exception is a copy with an ambiguous date, for which see {@link #doubting}.
  */
 final class FittingFields {
     private static final long UNKNOWN = Long.MAX_VALUE;
@@ -27,7 +29,11 @@ final class FittingFields {
 
     private final AtomicLongArray fitsFrom;
 
-    private FittingFields(ColumnDigests columns, long[] checkedFrom, long[] fitsFrom) {
+    /** Whether the numbers are those of a build that overlooked some misfits. Its commits have them without a sign. */
+    private final boolean isOfEarlierBuild;
+
+    private FittingFields(ColumnDigests columns, long[] checkedFrom, long[] fitsFrom, boolean isOfEarlierBuild) {
+        this.isOfEarlierBuild = isOfEarlierBuild;
         this.columns = columns;
         this.checkedFrom = checkedFrom;
         this.fitsFrom = new AtomicLongArray(fitsFrom);
@@ -37,7 +43,7 @@ final class FittingFields {
     static FittingFields unknown(ColumnDigests columns, int count) {
         long[] unknown = new long[count];
         Arrays.fill(unknown, UNKNOWN);
-        return new FittingFields(columns, unknown, unknown);
+        return new FittingFields(columns, unknown, unknown, false);
     }
 
     /**
@@ -59,19 +65,23 @@ final class FittingFields {
                 : text.lines()
                         .mapToLong(line -> line.equals("?") ? UNKNOWN : Long.parseLong(line))
                         .toArray();
-        return new FittingFields(columns, checkedFrom, fitsFrom);
+        return new FittingFields(columns, checkedFrom, fitsFrom, !text.contains("+"));
     }
 
     /** For a commit that holds the rows through {@code maxSeqNo}. */
     String encode(long maxSeqNo) {
         return IntStream.range(0, fitsFrom.length())
                 .mapToLong(fitsFrom::get)
-                .mapToObj(from -> from <= maxSeqNo ? Long.toString(from) : "?")
+                .mapToObj(from -> from <= maxSeqNo ? (isOfEarlierBuild ? "" : "+") + from : "?")
                 .collect(Collectors.joining("\n"));
     }
 
-    /** What is known once writes are checked against this mapping, from {@code seqNo} on. */
-    FittingFields under(Mapping next, ColumnDigests digests, long[] parsedFrom, long seqNo) {
+    /**
+     * What is known once writes are checked against the next mapping, from {@code seqNo} on.
+     *
+     * @param previous empty if the shard has had no write since it opened
+     */
+    FittingFields under(Mapping previous, Mapping next, ColumnDigests digests, long[] parsedFrom, long seqNo) {
         int count = next.fields().size();
         long[] checked = new long[count];
         long[] fits = new long[count];
@@ -81,19 +91,61 @@ final class FittingFields {
             int known = columns.positionOf(field.column());
             checked[position] = known < 0 ? seqNo : Math.min(seqNo, checkedFrom[known]);
             parsedFromByName.put(field.name(), parsedFrom[position]);
-            // A value at a dynamic path maps its field, but only with the sub-fields of that time.
-            boolean cameWithItsValues = next.wasAlwaysDynamicAt(field.path())
+            // A value at a dynamic path maps its field, but only with the sub-fields of that time. A restore or a user
+            // may
+            // declare a path to have always been dynamic, which says nothing of the fields that were mapped before
+            // that.
+            boolean cameWithItsValues = previous.wasAlwaysDynamicAt(field.path())
+                    && next.wasAlwaysDynamicAt(field.path())
                     && (!field.has(FieldOption.SUB_FIELD)
                             || (parsedFrom[position] >= 0
                                     && parsedFromByName.getOrDefault(field.path(), -1L) == parsedFrom[position]));
-            fits[position] = seqNo == 0 || cameWithItsValues ? 0 : known < 0 ? UNKNOWN : fitsFrom.get(known);
+            fits[position] =
+                    seqNo == 0 ? 0 : known >= 0 ? fitsFrom(known, field.column()) : cameWithItsValues ? 0 : UNKNOWN;
         }
-        return new FittingFields(digests, checked, fits);
+        return new FittingFields(digests, checked, fits, false);
+    }
+
+    private static boolean takesEveryString(Mapping.Field field) {
+        return field.type() == FieldType.TEXT
+                || (field.type() == FieldType.KEYWORD && field.has(FieldOption.IGNORE_ABOVE));
+    }
+
+    /** What is known once the rows through {@code seqNo} may have a new misfit in this field. */
+    FittingFields doubting(Column column, long seqNo) {
+        int position = columns.positionOf(column);
+        if (position < 0) {
+            return this;
+        }
+        long[] checked = checkedFrom.clone();
+        long[] fits =
+                IntStream.range(0, checked.length).mapToLong(fitsFrom::get).toArray();
+        checked[position] = seqNo + 1;
+        fits[position] = UNKNOWN;
+        return new FittingFields(columns, checked, fits, isOfEarlierBuild);
+    }
+
+    private long fitsFrom(int position, Column column) {
+        long from = fitsFrom.get(position);
+        if (!isOfEarlierBuild || checkedFrom[position] == 0) {
+            return from;
+        }
+        Mapping.Field field = Mapping.Field.of(column);
+        // A reader has found any number but 0. It may have found 0 too, if just one row is older than the field.
+        boolean mayHideAGuess = RereadDates.holdsDates(field) && (from > 0 || checkedFrom[position] == 1);
+        boolean mayHideARestoredMisfit = from == 0 && field.has(FieldOption.SUB_FIELD) && !takesEveryString(field);
+        return mayHideAGuess || mayHideARestoredMisfit ? UNKNOWN : from;
+    }
+
+    /** Whether the field may be younger than some of its values, and no older than this number. */
+    boolean isLateSince(Column column, long seqNo) {
+        int position = columns.positionOf(column);
+        return position < 0 || (fitsFrom(position, column) > 0 && checkedFrom[position] >= seqNo);
     }
 
     boolean fitsAt(Column column, long seqNo) {
         int position = columns.positionOf(column);
-        return position >= 0 && fitsFrom.get(position) <= seqNo;
+        return position >= 0 && fitsFrom(position, column) <= seqNo;
     }
 
     /** Takes in that a reader at this number sees no misfit. */

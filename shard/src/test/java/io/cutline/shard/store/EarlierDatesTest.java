@@ -139,7 +139,8 @@ class EarlierDatesTest {
                         FieldType.DATE,
                         Map.of(FieldOption.COERCE, "", FieldOption.NULL_VALUE, PARIS.replace('\'', '"')))
                 .column());
-        assertThat(new RowZones(ZoneEdition.JDK, Optional.of(OTHER_JDK)).call(() -> parser.apply(json("{'at': null}"))))
+        assertThat(new RowZones(ZoneEdition.JDK, Optional.of(OTHER_JDK), _ -> true)
+                        .call(() -> parser.apply(json("{'at': null}"))))
                 .isEqualTo(IN_LAGOS);
         assertThat(parser.apply(json("{'at': null}"))).isEqualTo(IN_PARIS);
     }
@@ -203,7 +204,9 @@ class EarlierDatesTest {
     private static List<WriteResult> apply(OneShard replica, ZoneEdition edition, List<Write> writes) {
         try {
             return replica.shard.apply(
-                    new Shard.Stamp(replica.shard.appliedLogIndex() + 1, 1, 0, edition), MAPPING, writes);
+                    new Shard.Stamp(replica.shard.appliedLogIndex() + 1, 1, 0, edition == ZoneEdition.JDK ? 7 : 8),
+                    MAPPING,
+                    writes);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

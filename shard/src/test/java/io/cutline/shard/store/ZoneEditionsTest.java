@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZonedDateTime;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -53,7 +54,7 @@ class ZoneEditionsTest {
                         .replace('\'', '"')
                         .getBytes(StandardCharsets.UTF_8);
                 one.shard.apply(
-                        new Shard.Stamp(one.shard.appliedLogIndex() + 1, 1, 0, edition),
+                        new Shard.Stamp(one.shard.appliedLogIndex() + 1, 1, 0, edition == ZoneEdition.JDK ? 7 : 8),
                         MAPPING,
                         List.of(new Write.Create(edition.name(), source)));
             }
@@ -88,8 +89,7 @@ class ZoneEditionsTest {
         byte[] source = json("{'at': @, 'late': @, 'n': 0}".replace("@", "'2024-11-03T01:30[America/New_York]'"));
         byte[] plain = json("{'at': @, 'late': @, 'n': 0}".replace("@", "'2024-11-03T05:30Z'"));
         try (OneShard one = new OneShard(folder, OneShard.ROOMY)) {
-            one.shard.apply(
-                    new Shard.Stamp(0, 1, 0, ZoneEdition.JDK), mapping, List.of(new Write.Create("earlier", source)));
+            one.shard.apply(new Shard.Stamp(0, 1, 0, 7), mapping, List.of(new Write.Create("earlier", source)));
 
             List<WriteResult> results = one.shard.apply(
                     new Shard.Stamp(1, 1, 0),
@@ -103,7 +103,10 @@ class ZoneEditionsTest {
             assertThat(results).map(WriteResult.Applied.class::isInstance).containsExactly(true, true, true, false);
             long guessed = 1000 * Instant.parse("2024-11-03T05:30:00Z").toEpochMilli();
             var both = new ScanSpec(List.of(at.column(), date("late").column()), Expr.TRUE, List.of(), List.of(0, 1));
-            assertThat(one.rows(both, one.shard.maxSeqNo())).hasSize(3).containsOnly(List.of(guessed, guessed));
+            // The late field has accepted neither ambiguous date.
+            assertThat(one.rows(both, one.shard.maxSeqNo()))
+                    .containsExactlyInAnyOrder(
+                            List.of(guessed, guessed), Arrays.asList(guessed, null), Arrays.asList(guessed, null));
         }
     }
 
