@@ -4,13 +4,19 @@ import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
+import io.cutline.core.wire.Added;
 import io.cutline.core.wire.Since;
 import io.cutline.core.wire.WireLevel;
 import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.IndexInfo;
 import io.cutline.metadata.MetadataView;
 import io.cutline.net.relay.Tree;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
@@ -28,8 +34,15 @@ final class Arrivals {
     /** Below wire level 9, where a relay cannot say which of its nodes did not answer. */
     record Question(long id, List<String> below) {}
 
+    /** @param leastIds by index, the cut that has its writes. Queries of it are to take no earlier one */
     @Since(9)
-    record Inquiry(long id, List<String> below) {}
+    record Inquiry(
+            long id,
+            List<String> below,
+            @Since(10) @Added(tag = 0, skippable = true) Map<UUID, Long> leastIds) {}
+
+    /** What one question asks for. */
+    private record Wanted(long id, Map<UUID, Long> leastIds) {}
 
     /** The nodes that have not said that they have the cut. */
     @Since(9)
@@ -46,8 +59,13 @@ final class Arrivals {
     private final MetadataView catalog;
     private final CutBoard board;
     private final Tree tree;
-    private long askedId = -1;
-    private CompletableFuture<List<String>> asked;
+    private Wanted asked = new Wanted(-1, Map.of());
+    private CompletableFuture<List<String>> answer;
+
+    /** For the next question, which waits for the other writers of the same cut. */
+    private final Map<UUID, Long> gathered = new HashMap<>();
+
+    private CompletableFuture<List<String>> nextAnswer;
 
     Arrivals(Transport transport, Scheduler scheduler, MetadataView catalog, CutBoard board, Tree tree) {
         this.transport = transport;
@@ -59,59 +77,77 @@ final class Arrivals {
 
     void serve() {
         transport.serve(
-                INQUIRE, (_, inquiry) -> relay(inquiry.id(), inquiry.below()).thenApply(Unconfirmed::new));
+                INQUIRE,
+                (_, inquiry) -> relay(new Wanted(inquiry.id(), inquiry.leastIds()), inquiry.below())
+                        .thenApply(Unconfirmed::new));
         transport.serve(
                 ARRIVED,
-                (_, question) -> relay(question.id(), question.below()).thenApply(missing -> {
-                    if (!missing.isEmpty()) {
-                        throw ErrorCode.UNAVAILABLE.error(
-                                "node ", transport.self(), " does not reach all of its branch");
-                    }
-                    return Rpc.Empty.INSTANCE;
-                }));
+                (_, question) -> relay(new Wanted(question.id(), Map.of()), question.below())
+                        .thenApply(missing -> {
+                            if (!missing.isEmpty()) {
+                                throw ErrorCode.UNAVAILABLE.error(
+                                        "node ", transport.self(), " does not reach all of its branch");
+                            }
+                            return Rpc.Empty.INSTANCE;
+                        }));
     }
 
-    private CompletableFuture<List<String>> relay(long id, List<String> below) {
-        return board.acquire(new Cuts.Wanted(List.of(), id, false, Duration.ofDays(1)))
+    private CompletableFuture<List<String>> relay(Wanted wanted, List<String> below) {
+        return board.acquire(new Cuts.Wanted(List.of(), wanted.id(), false, Duration.ofDays(1)))
                 .thenAccept(CutLease::close)
-                .thenComposeAsync(_ -> ask(below, id), scheduler);
+                .thenRun(() -> board.noteRefreshed(wanted.leastIds()))
+                .thenComposeAsync(_ -> ask(below, wanted), scheduler);
     }
 
-    /** Says whether every node that is still listed as up has confirmed, in time, that it has this cut or a later one. */
-    CompletableFuture<Boolean> everywhere(long id) {
-        if (id > askedId) {
-            ClusterState state = catalog.state();
-            askedId = id;
-            asked = ask(state.nodes().keySet().stream().filter(state::isUp).toList(), id);
+    /** Says whether every node that is still listed as up has confirmed, in time, that it reads those indices at no cut before this one. */
+    CompletableFuture<Boolean> everywhere(long id, List<IndexInfo> indices) {
+        boolean wasAsked = indices.stream().allMatch(index -> asked.leastIds().getOrDefault(index.uuid(), -1L) >= id);
+        return (wasAsked ? answer : gather(id, indices))
+                .thenApply(missing -> missing.stream().noneMatch(catalog.state()::isUp));
+    }
+
+    private CompletableFuture<List<String>> gather(long id, List<IndexInfo> indices) {
+        if (gathered.isEmpty()) {
+            nextAnswer = CompletableFuture.supplyAsync(this::askForGathered, scheduler)
+                    .thenCompose(missing -> missing);
         }
-        return asked.thenApply(missing -> missing.stream().noneMatch(catalog.state()::isUp));
+        indices.forEach(index -> gathered.merge(index.uuid(), id, Math::max));
+        return nextAnswer;
+    }
+
+    private CompletableFuture<List<String>> askForGathered() {
+        ClusterState state = catalog.state();
+        asked = new Wanted(Collections.max(gathered.values()), Map.copyOf(gathered));
+        gathered.clear();
+        answer = ask(state.nodes().keySet().stream().filter(state::isUp).toList(), asked);
+        return answer;
     }
 
     /** Gives those that have not confirmed it. */
-    private CompletableFuture<List<String>> ask(List<String> nodes, long id) {
+    private CompletableFuture<List<String>> ask(List<String> nodes, Wanted wanted) {
         return tree.branches(nodes).stream()
-                .map(branch -> ask(branch, id))
+                .map(branch -> ask(branch, wanted))
                 .reduce(CompletableFuture.completedFuture(List.of()), (a, b) -> a.thenCombine(b, Arrivals::both));
     }
 
     /** A relay that fails, or hears none of its nodes, may be the one that is cut off. Its nodes are then asked from here. */
-    private CompletableFuture<List<String>> ask(Tree.Branch branch, long id) {
+    private CompletableFuture<List<String>> ask(Tree.Branch branch, Wanted wanted) {
         List<String> below = branch.below();
         Duration patience = below.isEmpty() ? PATIENCE : RELAY_PATIENCE;
         CompletableFuture<List<String>> told = WireLevel.allows(9)
                 ? transport
-                        .call(branch.head(), INQUIRE, new Inquiry(id, below), patience)
+                        .call(branch.head(), INQUIRE, new Inquiry(wanted.id(), below, wanted.leastIds()), patience)
                         .thenApply(Unconfirmed::nodes)
                 : transport
-                        .call(branch.head(), ARRIVED, new Question(id, below), patience)
+                        .call(branch.head(), ARRIVED, new Question(wanted.id(), below), patience)
                         .thenApply(_ -> List.of());
         return told.handleAsync(
                         (missing, failure) -> {
                             if (failure != null) {
-                                return ask(below, id).thenApply(rest -> both(List.of(branch.head()), rest));
+                                return ask(below, wanted).thenApply(rest -> both(List.of(branch.head()), rest));
                             }
                             return missing.size() == below.size()
-                                    ? ask(below, id)
+                                    ? ask(below, wanted)
                                     : CompletableFuture.completedFuture(missing);
                         },
                         scheduler)

@@ -44,6 +44,8 @@ final class CutBoard implements Cuts {
     /** No history is kept for an older cut that nobody holds, whatever staleness a query would accept. */
     private static final Duration MAX_AGE = Duration.ofMinutes(10);
 
+    private static final long MOST_OVERTAKEN = 1000;
+
     record Waiter(Wanted wanted, long sinceNanos, CompletableFuture<CutLease> lease) {}
 
     private final Scheduler scheduler;
@@ -54,6 +56,9 @@ final class CutBoard implements Cuts {
 
     /** For each history, by its block of ids, the last that reached this node. */
     private final Map<Long, Long> lastIds = new HashMap<>();
+
+    /** By index, the cut that has the writes of its last refresh. An older one may still be the newest that covers another index too. */
+    private final Map<UUID, Long> refreshedIds = new HashMap<>();
 
     private final Set<Lease> leases = new LinkedHashSet<>();
     private final List<Waiter> waiters = new ArrayList<>();
@@ -80,11 +85,26 @@ final class CutBoard implements Cuts {
         return newestCovering(wanted.indices())
                 .filter(_ -> withLostWrites(wanted.indices()).isEmpty())
                 .filter(found -> isNewEnough(found.cut(), wanted.leastId()))
+                .filter(found -> refreshedAfter(found.cut(), wanted.indices()).isEmpty())
                 .filter(found -> found.cut().metadataVersion() >= wanted.leastVersion())
                 .filter(found -> !wanted.latest() || found.beforeNanos() > waiter.sinceNanos())
                 .filter(found -> found.beforeNanos() > waiter.sinceNanos()
                         || ageOf(found, scheduler.nanoTime()).compareTo(wanted.maxStaleness()) <= 0)
                 .filter(_ -> !expectsFresher(waiter));
+    }
+
+    synchronized void noteRefreshed(Map<UUID, Long> leastIds) {
+        leastIds.forEach((index, id) -> refreshedIds.merge(index, id, Math::max));
+    }
+
+    private Optional<IndexInfo> refreshedAfter(Cut cut, List<IndexInfo> indices) {
+        for (IndexInfo index : indices) {
+            Long leastId = refreshedIds.get(index.uuid());
+            if (leastId != null && cut.id() < leastId && cut.sharesHistoryWith(leastId)) {
+                return Optional.of(index);
+            }
+        }
+        return Optional.empty();
     }
 
     private boolean isNewEnough(Cut cut, long leastId) {
@@ -154,6 +174,8 @@ final class CutBoard implements Cuts {
                 cuts.remove(dated.cut().id());
             }
         }
+        // A relay may bring a cut late, but not by so many.
+        refreshedIds.values().removeIf(id -> id + MOST_OVERTAKEN < cuts.firstKey());
         review();
     }
 
@@ -284,7 +306,11 @@ final class CutBoard implements Cuts {
                 ", which is not in this history of the metadata, as after accept-metadata-loss. Use cutline.freshness = latest instead");
     }
 
-    private static String shortfall(DatedCut newest, Wanted wanted) {
+    private String shortfall(DatedCut newest, Wanted wanted) {
+        Optional<IndexInfo> refreshed = refreshedAfter(newest.cut(), wanted.indices());
+        if (refreshed.isPresent()) {
+            return "index [" + refreshed.get().name() + "] has been refreshed since";
+        }
         if (newest.cut().id() < wanted.leastId()) {
             return "cutline.min_cut or an earlier statement needs cut " + wanted.leastId();
         }

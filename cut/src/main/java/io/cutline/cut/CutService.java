@@ -293,17 +293,20 @@ public final class CutService implements Cuts {
      * a few seconds if cuts have stopped, or if one of those nodes has not confirmed it.
      */
     public CompletableFuture<Boolean> awaitVisible(List<IndexInfo> indices) {
+        if (indices.isEmpty()) {
+            return CompletableFuture.completedFuture(true);
+        }
         CompletableFuture<Boolean> visible = new CompletableFuture<>();
         Scheduler.Timer limit = scheduler.schedule(MAX_VISIBILITY_WAIT, () -> visible.complete(false));
         idOfNext(new Wanted(indices, 0, true, MAX_VISIBILITY_WAIT))
-                .thenComposeAsync(arrivals::everywhere, scheduler)
+                .thenComposeAsync(id -> arrivals.everywhere(id, indices), scheduler)
                 .whenCompleteAsync(
                         (isEverywhere, failure) -> {
                             limit.cancel();
                             visible.complete(failure == null && isEverywhere);
                         },
                         scheduler);
-        return indices.isEmpty() ? CompletableFuture.completedFuture(true) : visible;
+        return visible;
     }
 
     private CompletableFuture<Long> idOfNext(Wanted wanted) {

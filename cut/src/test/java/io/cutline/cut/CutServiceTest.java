@@ -13,6 +13,7 @@ import io.cutline.shard.Shard;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -87,6 +88,26 @@ class CutServiceTest {
         assertThat(visible).isCompletedWithValue(true);
         assertThat(world.cuts("n1").acquire(any).resultNow().cut().id())
                 .isGreaterThanOrEqualTo(needed.resultNow().cut().id());
+    }
+
+    @Test
+    void aJoinWithAnIndexThatCutsLeaveOutTakesNoCutFromBeforeARefresh() {
+        world.node("n4").crash();
+        world.sim.run(Duration.ofSeconds(10));
+        assertThat(acquire(world.wanted(false, "a", "b"), Duration.ZERO).ageMillis())
+                .isGreaterThan(9000);
+        var nodes = new TreeMap<>(world.state.nodes());
+        nodes.put("n4", nodes.get("n4").asDown());
+        world.state = world.state.withNodes(nodes);
+
+        CompletableFuture<Boolean> visible =
+                world.cuts("n2").awaitVisible(world.wanted(false, "a").indices());
+        world.sim.runUntil(visible::isDone, Duration.ofSeconds(5));
+
+        assertThat(visible).isCompletedWithValue(true);
+        assertThatThrownBy(() -> acquire(world.wanted(false, "a", "b"), Duration.ofSeconds(13)))
+                .hasMessageContaining("index [a] has been refreshed since");
+        assertThat(acquire(world.wanted(false, "a"), Duration.ZERO).ageMillis()).isLessThan(400);
     }
 
     @Test
