@@ -69,7 +69,6 @@ final class GroupLeader {
 
     private final TicketLine line;
     private final KeysInTheLog inTheLog = new KeysInTheLog();
-    private final KeptWrites sentBack;
 
     private final AtomicReference<Mapping> proposedMapping = new AtomicReference<>(Mapping.EMPTY);
 
@@ -129,7 +128,6 @@ final class GroupLeader {
         awakeClock = scheduler.awakeClock();
         this.wallClock = wallClock;
         line = new TicketLine(scheduler, machine::mayHoldTouches);
-        sentBack = new KeptWrites(scheduler);
         entries = entriesOf(submittedTerm);
     }
 
@@ -352,7 +350,7 @@ final class GroupLeader {
         if (!came.isBefore(request.expires().orElseThrow())) {
             return CompletableFuture.completedFuture(sendAgain(request, Reason.EXPIRED));
         }
-        Optional<KeptWrites.Kept> kept = sentBack.take(id);
+        Optional<KeptWrites.Kept> kept = gate.sentBack().take(machine, id);
         Optional<Operation.Apply> wanted = switch (request.operation()) {
             case Operation.Confirm confirm ->
                 kept.map(KeptWrites.Kept::apply).filter(apply -> apply.writeCount() == confirm.writeCount());
@@ -405,8 +403,8 @@ final class GroupLeader {
             }
         }
         long roundTripNanos = request.ticket().map(Ticket::roundTripNanos).orElse(0L);
-        line.reserve(apply.id(), keys, roundTripNanos);
-        sentBack.keep(writes, Math.max(lateNanos, roundTripNanos));
+        Duration hold = line.reserve(apply.id(), keys, roundTripNanos);
+        gate.sentBack().keep(machine, writes, scheduler, hold, Math.max(lateNanos, roundTripNanos));
         return CompletableFuture.completedFuture(sendAgain(request, Reason.UNCONFIRMED));
     }
 

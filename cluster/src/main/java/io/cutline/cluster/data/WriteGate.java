@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -40,6 +41,8 @@ public final class WriteGate {
     private final ChildPool forSmall;
     private final AtomicLong readBytes = new AtomicLong();
     private final AtomicLong wideBytes = new AtomicLong();
+    private final AtomicInteger wideWaiting = new AtomicInteger();
+    private final KeptWrites sentBack;
 
     /** One that belongs to no node's pool. */
     WriteGate(Path dataFolder) throws IOException {
@@ -49,6 +52,7 @@ public final class WriteGate {
     public WriteGate(Path dataFolder, ChildPool underWay) throws IOException {
         this.underWay = underWay;
         forSmall = underWay.reserveForSmall();
+        sentBack = new KeptWrites(() -> underWay.allowanceBytes() / 4, () -> wideWaiting.get() > 0);
         FileStore disk = Files.getFileStore(dataFolder);
         free = new FreeSpace(disk::getUsableSpace, System::nanoTime);
         reserveBytes = Math.min(MAX_RESERVE_BYTES, disk.getTotalSpace() / 20);
@@ -60,7 +64,7 @@ public final class WriteGate {
         if (free.bytes() - bytes < (apply.isCopy() ? 3 : 1) * reserveBytes && !apply.passesFullDisk()) {
             return refuse(ErrorCode.DISK_FULL, "the disk of the shard's leader is nearly full");
         }
-        if (!underWay.tryCharge(bytes)) {
+        if (!tryCharge(bytes)) {
             return bytes <= Math.min(ChildPool.SMALL_BYTES, Shard.WIDE_SOURCE_BYTES) && forSmall.tryCharge(bytes)
                     ? CompletableFuture.completedFuture(new Verdict.Admitted(() -> forSmall.release(bytes)))
                     : refuse(ErrorCode.OVERLOADED, "the shard's leader has too many writes under way");
@@ -69,6 +73,8 @@ public final class WriteGate {
         if (wide.isEmpty()) {
             return CompletableFuture.completedFuture(new Verdict.Admitted(() -> underWay.release(bytes)));
         }
+        wideWaiting.incrementAndGet();
+        sentBack.dropWide();
         // Those that wait leave room for ordinary writes.
         long aheadBytes = wideBytes.getAndAdd(bytes);
         Runnable release = () -> {
@@ -76,12 +82,29 @@ public final class WriteGate {
             underWay.release(bytes);
         };
         if (aheadBytes > 0 && aheadBytes + bytes > underWay.allowanceBytes() / 4 * 3) {
+            wideWaiting.decrementAndGet();
             release.run();
             return refuse(ErrorCode.OVERLOADED, "the shard's leader has too many large documents under way");
         }
         return CompletableFuture.supplyAsync(
-                () -> verdictOn(machine.reserveRoom(apply.id(), wide.get(), MOST_WAIT_FOR_ROOM), release),
-                Thread.ofPlatform().name("write-gate").daemon()::start);
+                        () -> verdictOn(machine.reserveRoom(apply.id(), wide.get(), MOST_WAIT_FOR_ROOM), release),
+                        Thread.ofPlatform().name("write-gate").daemon()::start)
+                .whenComplete((_, _) -> wideWaiting.decrementAndGet());
+    }
+
+    /** Where leaders leave the writes that they send back. */
+    KeptWrites sentBack() {
+        return sentBack;
+    }
+
+    /** Takes room from the writes that were sent back before it refuses. */
+    private boolean tryCharge(int bytes) {
+        while (!underWay.tryCharge(bytes)) {
+            if (!sentBack.dropOne()) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private static Verdict verdictOn(Optional<Shard.Room> room, Runnable release) {
@@ -108,8 +131,9 @@ public final class WriteGate {
 
     /** For a read that grows, and has been admitted with {@code ownBytes} so far. */
     boolean admitRead(int bytes, int ownBytes) {
-        long ahead = (bytes > GroupCalls.NARROW_BYTES ? underWay.usedBytes() : readBytes.get()) - ownBytes;
-        boolean admitted = ahead <= underWay.allowanceBytes() / 4 && underWay.tryCharge(bytes);
+        long ahead = (bytes > GroupCalls.NARROW_BYTES ? underWay.usedBytes() - sentBack.bytes() : readBytes.get())
+                - ownBytes;
+        boolean admitted = ahead <= underWay.allowanceBytes() / 4 && tryCharge(bytes);
         if (admitted) {
             readBytes.addAndGet(bytes);
         }

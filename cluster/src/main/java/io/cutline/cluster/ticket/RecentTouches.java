@@ -5,7 +5,7 @@ import java.util.function.LongPredicate;
 import org.apache.lucene.internal.hppc.IntLongHashMap;
 
 /**
- * The number of the last request that touched each recent key. It keeps two generations of keys, and knows how far back they reach.
+ * The highest number of a read, or of a write that has passed, for each recent key. It keeps two generations of keys, and knows how far back they reach.
  * A key is a hash, so two documents may seem to be one, which costs only a round trip. Its {@link TicketLine} guards it.
  */
 final class RecentTouches {
@@ -17,7 +17,10 @@ final class RecentTouches {
     private final LongPredicate mayHoldBytes;
     private IntLongHashMap newer = new IntLongHashMap();
     private IntLongHashMap older = new IntLongHashMap();
+
+    /** Any request up to this number may have touched any key. */
     private long forgottenThrough;
+
     private long olderThrough;
     private long newerThrough;
 
@@ -29,26 +32,23 @@ final class RecentTouches {
         newerThrough = start;
     }
 
-    /** Any request up to this number may have touched any key. */
-    long forgottenThrough() {
-        return forgottenThrough;
-    }
-
-    /** The last request to have touched this key, or {@link #forgottenThrough} if none since has. */
+    /** No request with a higher number has touched this key. */
     long last(int key) {
-        long number = newer.getOrDefault(key, 0);
-        return number == 0 ? older.getOrDefault(key, forgottenThrough) : number;
+        return Math.max(forgottenThrough, Math.max(newer.getOrDefault(key, 0), older.getOrDefault(key, 0)));
     }
 
+    /** @param number may be below an earlier one, since a write counts only once it passes */
     void touch(int[] keys, long number) {
-        assert number > newerThrough;
         if (newer.size() >= KEYS_PER_GENERATION.value()) {
             forgetOlder();
         }
         for (int key : keys) {
-            newer.put(key, number);
+            long before = newer.put(key, number);
+            if (before > number) {
+                newer.put(key, before);
+            }
         }
-        newerThrough = number;
+        newerThrough = Math.max(newerThrough, number);
         trim();
     }
 

@@ -7,6 +7,7 @@ import io.cutline.cluster.data.GroupCalls.Reply;
 import io.cutline.cluster.data.GroupCalls.Request;
 import io.cutline.cluster.ticket.Ticket;
 import io.cutline.cluster.write.Documents;
+import io.cutline.core.ErrorCode;
 import io.cutline.core.knob.Tuning;
 import io.cutline.core.wire.Codec;
 import io.cutline.core.wire.WireLevel;
@@ -30,15 +31,19 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Clients of many nodes write a few documents, and some hang up. No write may be logged after one for its document that was sent once it
- * had ended. No request ever seems late to a leader here, as if all clocks stood still, so only the tickets can keep that order.
+ * Clients of many nodes write a few documents, and some hang up. No write may be logged after a write or read of its document that
+ * was sent once it had ended. No request ever seems late to a leader here, as if all clocks stood still, so only the tickets can keep that order.
  */
 class TicketSimulationTest {
     private static final List<String> RELAYS = List.of("d0", "d1", "d2", "d3");
@@ -58,7 +63,9 @@ class TicketSimulationTest {
         /** A sender looks for its client only before its first attempt. */
         ONE_LOOK,
         /** A deletion by query keeps no failed write out. */
-        NOTHING_IS_SETTLED
+        NOTHING_IS_SETTLED,
+        /** A read is answered at once, and keeps no failed write out. */
+        READS_PASS_THE_LINE
     }
 
     @ParameterizedTest(name = "relays: {0}, keys remembered: {1}")
@@ -72,6 +79,25 @@ class TicketSimulationTest {
                             .as("seed %d", seed)
                             .isEmpty());
         }
+    }
+
+    @Test
+    void norDoesOneBesideReadsAndRoundTripsOfUpTo10Seconds() {
+        Seeds.run(
+                30,
+                200,
+                seed -> assertThat(new Clients(seed, List.of(), 3, Bug.NONE).throughSlowLinks())
+                        .as("seed %d", seed)
+                        .isEmpty());
+    }
+
+    @Test
+    void aReadThatPassesTheLineIsCaught() {
+        assertThat(LongStream.range(0, 40)
+                        .anyMatch(seed -> !new Clients(seed, List.of(), 3, Bug.READS_PASS_THE_LINE)
+                                .throughSlowLinks()
+                                .isEmpty()))
+                .isTrue();
     }
 
     @Test
@@ -90,7 +116,9 @@ class TicketSimulationTest {
     }
 
     @ParameterizedTest
-    @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "NONE")
+    @EnumSource(
+            mode = EnumSource.Mode.EXCLUDE,
+            names = {"NONE", "READS_PASS_THE_LINE"})
     void aPlantedBugIsCaught(Bug bug) {
         assertThat(LongStream.range(0, 40)
                         .anyMatch(seed -> !new Clients(seed, List.of(), 3, bug)
@@ -114,6 +142,86 @@ class TicketSimulationTest {
         assertThat(clients.sent).allMatch(write -> write.isAcknowledged);
         assertThat(clients.slowest()).isLessThan(Duration.ofMillis(mostMillis));
         assertThat(clients.confirmations).isBetween(1, 2 * clients.wholeAttempts);
+    }
+
+    enum Load {
+        /** The slow node writes new documents, and another node counts. */
+        COUNTS,
+        /** The slow node writes one document, and another node reads it. */
+        GETS,
+        /** The slow node writes new documents, and another node settles failed writes. */
+        SETTLING,
+        /** The slow node alone writes one document. */
+        OWN_HOT_DOCUMENT,
+        /** All write one document, and it is read and counted. */
+        SHARED_HOT_DOCUMENT
+    }
+
+    static Stream<Arguments> slowLinks() {
+        return Stream.of(Load.values())
+                .flatMap(load -> IntStream.of(200, 800, 1100, 1800, 2500, 3800, 6000, 10_000)
+                        .mapToObj(millis -> Arguments.of(load, millis)));
+    }
+
+    /** For 25 s, each node writes ten times a second. The sound one also writes documents of its own, which must wait for nothing. */
+    @ParameterizedTest(name = "{0}, round trip of {1} ms")
+    @MethodSource("slowLinks")
+    void aSlowNodeHoldsUpOnlyWhatItWritesAndThatBriefly(Load load, int roundTripMillis) {
+        Clients clients = new Clients(1, List.of(), 3, Bug.NONE);
+        Documents slow = clients.story.crowd.get(0);
+        Documents sound = clients.story.crowd.get(1);
+        Documents another = clients.story.crowd.get(2);
+        clients.story.crowd.forEach(node -> clients.write(node, List.of("first"), NEVER));
+        clients.sim.run(Duration.ofSeconds(2));
+        clients.sim.network().slowDown("c0", Duration.ofMillis(roundTripMillis));
+        List<Sent> slowWrites = new ArrayList<>();
+        List<Sent> unrelated = new ArrayList<>();
+        List<Sent> shared = new ArrayList<>();
+        List<Sent> reads = new ArrayList<>();
+        for (int step = 0; step < 250; step++) {
+            boolean isNew = load == Load.COUNTS || load == Load.SETTLING;
+            slowWrites.add(clients.write(slow, List.of(isNew ? "new " + step : "hot"), NEVER));
+            unrelated.add(clients.write(another, List.of("own " + step % 5), NEVER));
+            if (load == Load.SHARED_HOT_DOCUMENT) {
+                shared.add(clients.write(sound, List.of("hot"), NEVER));
+            }
+            if (load == Load.COUNTS || load == Load.SHARED_HOT_DOCUMENT) {
+                reads.add(clients.timed(sound.count(clients.story.index)));
+            }
+            if (load == Load.GETS || load == Load.SHARED_HOT_DOCUMENT) {
+                reads.add(clients.timed(sound.get(clients.story.index, "hot", _ -> {})));
+            }
+            if (load == Load.SETTLING) {
+                reads.add(clients.timed(sound.settleFailedWrites(clients.story.index)));
+            }
+            clients.sim.run(Duration.ofMillis(100));
+        }
+        clients.sim.run(Duration.ofSeconds(40));
+
+        assertThat(clients.judge()).isEmpty();
+        assertThat(unrelated).allMatch(write -> write.isAcknowledgedWithin(150));
+        boolean isWaitedFor = roundTripMillis < 1900;
+        assertThat(shared).allMatch(write -> write.isAcknowledgedWithin(isWaitedFor ? 2150 : 250));
+        assertThat(reads).allMatch(read -> read.isAcknowledgedWithin(roundTripMillis < 3900 ? 4150 : 250));
+        if (isWaitedFor || (roundTripMillis < 3900 && load != Load.SHARED_HOT_DOCUMENT)) {
+            assertThat(slowWrites).allMatch(write -> write.isAcknowledgedWithin(4 * roundTripMillis + 200));
+        }
+    }
+
+    @ParameterizedTest(name = "round trip of {0} ms")
+    @ValueSource(ints = {1100, 2500, 6000})
+    void threeWritesOfOneDocumentThroughASlowNodeAreAllSaved(int roundTripMillis) {
+        Clients clients = new Clients(1, List.of(), 1, Bug.NONE);
+        clients.write(clients.story.crowd.getFirst(), List.of("first"), NEVER);
+        clients.sim.run(Duration.ofSeconds(2));
+        clients.sim.network().slowDown("c0", Duration.ofMillis(roundTripMillis));
+        for (int write = 0; write < 3; write++) {
+            clients.write(clients.story.crowd.getFirst(), List.of("hot"), NEVER);
+            clients.sim.run(Duration.ofMillis(100));
+        }
+        clients.sim.run(Duration.ofSeconds(30));
+
+        assertThat(clients.sent).allMatch(write -> write.isAcknowledged);
     }
 
     @Test
@@ -181,10 +289,27 @@ class TicketSimulationTest {
             this.sentNanos = sentNanos;
             endedNanos = goneNanos;
         }
+
+        boolean isAcknowledgedWithin(int millis) {
+            return isAcknowledged
+                    && endedNanos - sentNanos <= Duration.ofMillis(millis).toNanos();
+        }
+
+        @Override
+        public String toString() {
+            return "sent at %d ms, %s after %d ms"
+                    .formatted(
+                            sentNanos / 1_000_000,
+                            isAcknowledged ? "done" : "failed",
+                            (endedNanos - sentNanos) / 1_000_000);
+        }
     }
 
     /** A call to settle the failed writes, and how many entries were committed when it succeeded. */
     private record Settled(long sentNanos, int entries) {}
+
+    /** When a read of one document, or of all, came to a leader, and how many entries were committed when that answered it. */
+    private record Read(Optional<String> id, long cameNanos, int entries) {}
 
     private final class Clients {
         final WriteStory story;
@@ -193,6 +318,7 @@ class TicketSimulationTest {
         int confirmations;
         int wholeAttempts;
         private final List<Settled> settled = new ArrayList<>();
+        private final List<Read> reads = new ArrayList<>();
         private final List<String> nodes;
         private final boolean hasRelays;
         private final Bug bug;
@@ -217,11 +343,71 @@ class TicketSimulationTest {
                 case TICKETS_ARE_IGNORED -> Optional.empty();
                 case TICKET_FOLLOWS_THE_LOOK -> isConfirmation ? request.ticket() : fresh;
                 case CONFIRMATIONS_ARE_TRUSTED -> isConfirmation ? fresh : request.ticket();
-                case NONE, ONE_LOOK, NOTHING_IS_SETTLED -> request.ticket();
+                case NONE, ONE_LOOK, NOTHING_IS_SETTLED, READS_PASS_THE_LINE -> request.ticket();
             };
             Optional<LeaderTime> never = Optional.of(new LeaderTime(request.term(), Long.MAX_VALUE / 2));
-            return leader.answer(new Request(
-                    request.group(), request.term(), request.afterIndex(), request.operation(), never, never, ticket));
+            Request timeless = new Request(
+                    request.group(), request.term(), request.afterIndex(), request.operation(), never, never, ticket);
+            return request.operation().keysRead().isEmpty() ? leader.answer(timeless) : read(leader, timeless);
+        }
+
+        private CompletableFuture<Reply> read(GroupLeader leader, Request request) {
+            long cameNanos = sim.nowNanos();
+            Optional<String> id =
+                    request.operation() instanceof Operation.Get get ? Optional.of(get.id()) : Optional.empty();
+            if (bug == Bug.READS_PASS_THE_LINE) {
+                reads.add(new Read(id, cameNanos, story.log.committed().size()));
+                return CompletableFuture.completedFuture(new Reply.Refused(ErrorCode.OVERLOADED, "it has been read"));
+            }
+            return leader.answer(request).thenApply(reply -> {
+                if (reply instanceof Reply.Done) {
+                    reads.add(new Read(id, cameNanos, story.log.committed().size()));
+                }
+                return reply;
+            });
+        }
+
+        Sent timed(CompletableFuture<?> call) {
+            Sent its = new Sent(sim.nowNanos(), NEVER);
+            call.whenComplete((_, failure) -> {
+                its.endedNanos = sim.nowNanos();
+                its.isAcknowledged = failure == null;
+            });
+            return its;
+        }
+
+        /** As {@link #throughFaults}, at a pace that lets places be held for seconds. */
+        List<String> throughSlowLinks() {
+            for (int step = 0; step < 300; step++) {
+                int chosen = sim.random().nextInt(nodes.size());
+                Documents node = story.crowd.get(chosen);
+                List<String> ids = sim.random()
+                        .ints(1 + sim.random().nextInt(2), 0, 8)
+                        .mapToObj(i -> "doc " + i)
+                        .toList();
+                long patienceNanos =
+                        Duration.ofMillis(sim.random().nextInt(8000)).toNanos();
+                switch (sim.random().nextInt(20)) {
+                    case 0 -> {
+                        int mostMillis = sim.random().nextBoolean() ? 4000 : 10_000;
+                        sim.network()
+                                .slowDown(
+                                        nodes.get(chosen % 2),
+                                        Duration.ofMillis(sim.random().nextInt(mostMillis)));
+                    }
+                    case 1 -> {
+                        if (sim.random().nextBoolean()) {
+                            story.fault();
+                        }
+                    }
+                    case 2 -> settle(node);
+                    case 3, 4 -> timed(node.count(story.index));
+                    case 5, 6, 7, 8 -> timed(node.get(story.index, ids.getFirst(), _ -> {}));
+                    default -> write(node, ids, sim.random().nextBoolean() ? NEVER : sim.nowNanos() + patienceNanos);
+                }
+                sim.run(Duration.ofMillis(sim.random().nextInt(300)));
+            }
+            return healAndJudge();
         }
 
         /** Gives what went wrong. */
@@ -249,6 +435,10 @@ class TicketSimulationTest {
                 }
                 sim.run(Duration.ofMillis(sim.random().nextInt(30)));
             }
+            return healAndJudge();
+        }
+
+        private List<String> healAndJudge() {
             sim.network().heal();
             sim.run(Duration.ofSeconds(2));
             story.log.elect("n0", "n1");
@@ -330,6 +520,11 @@ class TicketSimulationTest {
                     if (settled.stream()
                             .anyMatch(call -> call.sentNanos() > its.endedNanos && call.entries() <= before)) {
                         wrongs.add("write " + number + " comes after it was settled");
+                    }
+                    if (reads.stream()
+                            .filter(read -> read.id().orElse(write.id()).equals(write.id()))
+                            .anyMatch(read -> read.cameNanos() > its.endedNanos && read.entries() <= before)) {
+                        wrongs.add("write " + number + " comes after a later read");
                     }
                 }
             }

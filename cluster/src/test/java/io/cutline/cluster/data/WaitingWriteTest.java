@@ -18,12 +18,14 @@ import io.cutline.metadata.OtherClocks;
 import io.cutline.raft.LeaderLog;
 import io.cutline.raft.RaftReplica;
 import io.cutline.raft.recovery.Machine;
+import io.cutline.shard.Shard;
 import io.cutline.shard.Write;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -36,11 +38,16 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A write that others have passed at its leader goes back to its sender, which alone can tell whether its client still waits. */
 class WaitingWriteTest {
     private static final GroupInfo GROUP = new GroupInfo(new UUID(0, 1), 0, 1, List.of("n0"), List.of("n0"));
     private static final int WIDE_BYTES = 2 << 20;
+
+    /** Of one document, which is not wide. */
+    private static final int LARGE_BYTES = Shard.WIDE_SOURCE_BYTES - 1000;
 
     private final ThreadScheduler holds = new ThreadScheduler("holds");
     private final HandClock clock = new HandClock();
@@ -51,6 +58,7 @@ class WaitingWriteTest {
     private final AtomicInteger roomsClosed = new AtomicInteger();
     private volatile CompletableFuture<Boolean> quorum = CompletableFuture.completedFuture(true);
     private GroupMachine machine;
+    private WriteGate gate;
     private GroupLeader leader;
 
     @BeforeEach
@@ -63,7 +71,7 @@ class WaitingWriteTest {
         Timeline timeline = new Timeline(holds);
         machine = new GroupMachine(
                 folder, GROUP, (_, _) -> shard, timeline, GroupMemory.in(MemoryPool.withLimits(Map.of())));
-        WriteGate gate = new WriteGate(folder, underWay);
+        gate = new WriteGate(folder, underWay);
         leader = new GroupLeader(new Log(), machine, timeline, gate, clock, InstantSource.system(), OtherClocks.NONE);
     }
 
@@ -121,6 +129,72 @@ class WaitingWriteTest {
         assertThat(underWay.usedBytes()).isZero();
     }
 
+    @Test
+    void writesThatWereSentBackGiveUpTheirRoomOnceTheirPlacesHaveLapsed() {
+        List<Request> slow = fillWithWritesThatAreSentBack(Duration.ofSeconds(5));
+        assertThat(leader.answer(bulk()).join()).isInstanceOf(Reply.Refused.class);
+
+        clock.advance(Duration.ofMillis(100));
+        assertThat(leader.answer(bulk()).join()).isInstanceOf(Reply.Done.class);
+        assertThat(leader.answer(confirmation(slow.getFirst(), 1)).join()).isInstanceOf(Reply.SendAgain.class);
+        assertThat(leader.answer(confirmation(slow.getLast(), 1)).join()).isInstanceOf(Reply.Done.class);
+        clock.advance(Duration.ofSeconds(12));
+        assertThat(underWay.usedBytes()).isZero();
+    }
+
+    @Test
+    void aSlowSenderIsSureOfOnlyAPartOfTheRoom() {
+        List<Request> slow = fillWithWritesThatAreSentBack(Duration.ofSeconds(1));
+
+        assertThat(leader.answer(bulk()).join()).isInstanceOf(Reply.Done.class);
+        assertThat(leader.answer(confirmation(slow.getFirst(), 1)).join()).isInstanceOf(Reply.Done.class);
+    }
+
+    @Test
+    void writesThatWereSentBackKeepNoLargeDocumentFromBeingRead() {
+        fillWithWritesThatAreSentBack(Duration.ofSeconds(5));
+        clock.advance(Duration.ofMillis(100));
+
+        assertThat(gate.admitRead(WIDE_BYTES)).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aWideWriteThatWasSentBackGivesUpItsTurnToAnother(boolean waitsAlready) {
+        CompletableFuture<Void> turnEnded = new CompletableFuture<>();
+        shard.reserveRoom = () -> Optional.of(() -> turnEnded.complete(null));
+        assertThat(leader.answer(withOldTicket(request("slow", WIDE_BYTES), Duration.ofSeconds(3)))
+                        .join())
+                .isInstanceOf(Reply.SendAgain.class);
+        shard.reserveRoom = () -> {
+            turnEnded.join();
+            return Optional.of(() -> {});
+        };
+
+        clock.advance(Duration.ofMillis(waitsAlready ? 400 : 600));
+        assertThat(turnEnded).isNotDone();
+        CompletableFuture<Reply> sound = leader.answer(request("sound", WIDE_BYTES));
+        assertThat(turnEnded.isDone()).isEqualTo(!waitsAlready);
+        clock.advance(Duration.ofMillis(200));
+
+        assertThat(turnEnded).isDone();
+        assertThat(sound.join()).isInstanceOf(Reply.Done.class);
+    }
+
+    private List<Request> fillWithWritesThatAreSentBack(Duration roundTrip) {
+        List<Request> sent = new ArrayList<>();
+        while (underWay.allowanceBytes() - underWay.usedBytes() > LARGE_BYTES + 100) {
+            sent.add(withOldTicket(request("slow " + sent.size(), LARGE_BYTES), roundTrip));
+            assertThat(leader.answer(sent.getLast()).join()).isInstanceOf(Reply.SendAgain.class);
+        }
+        return sent;
+    }
+
+    private static Request withOldTicket(Request of, Duration roundTrip) {
+        var ticket = new Ticket(Ticket.UNHEARD, roundTrip.toNanos());
+        return new Request(GROUP.id(), 1, -1, of.operation(), of.expires(), of.stale(), Optional.of(ticket));
+    }
+
     private Request confirmation(Request of, int writeCount) {
         var ticket = new Ticket(((GroupCalls.Leading.Yes) leader.leading()).count(), 0);
         var confirm = new Operation.Confirm(((Operation.Apply) of.operation()).id(), writeCount);
@@ -161,7 +235,16 @@ class WaitingWriteTest {
 
     /** It is neither stale nor expired within any test. */
     private static Request request(String id, int bytes) {
-        List<Write> writes = List.of(new Write.Create(id, new byte[bytes]));
+        return request(List.of(new Write.Create(id, new byte[bytes])));
+    }
+
+    /** Too large for the reserve of small requests. */
+    private static Request bulk() {
+        return request(
+                List.of(new Write.Create("a", new byte[LARGE_BYTES]), new Write.Create("b", new byte[LARGE_BYTES])));
+    }
+
+    private static Request request(List<Write> writes) {
         Operation apply =
                 new Operation.Apply(UUID.randomUUID(), Mapping.EMPTY, List.of(new WriteEntry.ShardWrites(0, writes)));
         Optional<LeaderTime> end =

@@ -3,6 +3,7 @@ package io.cutline.cluster.ticket;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.simulation.Simulation;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -31,6 +32,55 @@ class TicketLineTest {
         assertThat(enter(2, old, KEY)).isFalse();
         assertThat(enter(2, line.count(), KEY)).isTrue();
         assertThat(passed).containsExactly(1, 2);
+    }
+
+    @Test
+    void aPlaceTurnsOlderTicketsAwayOnlyWhileItIsHeld() {
+        long old = line.count();
+        line.reserve(new UUID(0, 1), KEY, 0);
+        assertThat(enter(2, old, KEY)).isFalse();
+
+        sim.run(Duration.ofSeconds(1));
+        assertThat(enter(2, old, KEY)).isTrue();
+        assertThat(enter(1, old + 1, KEY)).isFalse();
+        assertThat(passed).containsExactly(2);
+    }
+
+    @Test
+    void aLapsedPlaceLinksNoTwoKeysButPassesItsReadsOnToThePlaceAhead() {
+        line.reserve(new UUID(0, 1), KEY, Duration.ofSeconds(1).toNanos());
+        line.reserve(new UUID(0, 2), new int[] {7, 8}, 0);
+        CompletableFuture<Boolean> read = line.enterToRead(KEY, () -> CompletableFuture.completedFuture(passed.add(0)));
+        assertThat(enter(3, line.count(), new int[] {8})).isTrue();
+
+        sim.run(Duration.ofSeconds(1));
+        assertThat(passed).containsExactly(3);
+        assertThat(enter(1, line.count(), KEY)).isTrue();
+        assertThat(passed).containsExactly(3, 1, 0);
+        assertThat(read).isDone();
+    }
+
+    @Test
+    void aFarPlaceYieldsToAWriteThatWaitsForItThroughAnother() {
+        line.reserve(new UUID(0, 1), KEY, Duration.ofSeconds(3).toNanos());
+        line.reserve(new UUID(0, 2), new int[] {7, 8}, Duration.ofSeconds(1).toNanos());
+        CompletableFuture<Void> read = line.enterToRead(KEY, () -> CompletableFuture.completedFuture(null));
+        assertThat(enter(3, line.count(), new int[] {8})).isTrue();
+        assertThat(read).isNotDone();
+
+        assertThat(enter(2, line.count(), KEY)).isTrue();
+        assertThat(passed).containsExactly(2, 3);
+        assertThat(read).isDone();
+    }
+
+    @Test
+    void aWriteThatPassesLateLeavesALaterReadInForce() {
+        line.reserve(new UUID(0, 1), KEY, 0);
+        long beforeTheRead = line.count();
+        var _ = line.enterToRead(KEY, () -> CompletableFuture.completedFuture(null));
+        assertThat(enter(1, beforeTheRead, KEY)).isTrue();
+
+        assertThat(enter(2, beforeTheRead, KEY)).isFalse();
     }
 
     @Test
