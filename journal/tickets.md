@@ -54,6 +54,7 @@ sender costs. A request that has lost its place says how long its round trip too
 **The price:** a node that is slow by up to a second, and that takes writes to hot documents, slows the other nodes' writes to them as much.
 Those that share a request with them wait too. A slower node gets its writes in only when their documents are quiet for a round trip.
 Giving long holds only part of the time would help the median and not the tail, and would hurt when overload makes every sender slow. It was not built.
+*The holds have since [changed](bugs/753-slow-writes-starve.md), and so has [who waits for whom](bugs/752-count-orders-writes.md).*
 
 ## What still goes by time
 

@@ -43,7 +43,16 @@ public final class BulkRoom {
 
     /** Once all items are counted. Completes when the bulk may go on to {@link #ask}. */
     CompletableFuture<Void> turnIn(WriterShares shares, WriteRequest request) {
-        return shares.turn(request.team(), allWrites, allBytes, bytesByIndex.keySet());
+        return shares.turn(request.team(), allWrites, allBytes, bytesByIndex.keySet(), this::isOfAFlood);
+    }
+
+    /** Whether most of the bulk is for indices that are refusing bulks. */
+    private boolean isOfAFlood() {
+        return bytesByIndex.keySet().stream()
+                        .filter(documents::isFlooded)
+                        .mapToDouble(this::shareOfIndex)
+                        .sum()
+                > 0.5;
     }
 
     /** Once all items are counted. Gives a refusal if nearly all are refused. */

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /**
  * Makes bulks that come faster than their team's share wait for cores that queries can spare. Thread-safe.
@@ -22,7 +23,10 @@ import java.util.concurrent.CompletableFuture;
  * queries run, nothing waits.
  *
  * <p>It refuses nothing, since clients that wait for their answers slow down by themselves. Those that do not soon pass its bounds, and
- * meet the door that refuses floods. Writes wait here and not after the log, where they would hold up their group's other writes and cuts.
+ * meet the door that refuses floods. While that refuses, their bulks do not wait here: they would pass as fast as they come all the same,
+ * but later, unseen by the door, and holding their memory.
+ *
+ * <p>Writes wait here and not after the log, where they would hold up their group's other writes and cuts.
  */
 public final class WriterShares {
     /** As long as a query may wait to begin, so that a flood is answered or refused as soon. */
@@ -83,6 +87,7 @@ public final class WriterShares {
             double cost,
             long bytes,
             Set<String> indices,
+            BooleanSupplier isOfAFlood,
             long cameNanos,
             CompletableFuture<Void> turn) {}
 
@@ -110,13 +115,18 @@ public final class WriterShares {
         lookedNanos = clock.nanoTime() - LOOK_EVERY_NANOS;
     }
 
-    /** Completes when the bulk may be sent, which is within {@link #MOST_WAIT}. It never fails. */
-    CompletableFuture<Void> turn(Optional<Team> team, int writes, long bytes, Set<String> to) {
-        if (writesPerShare == 0) {
+    /**
+     * Completes when the bulk may be sent, which is within {@link #MOST_WAIT}. It never fails.
+     *
+     * @param isOfAFlood whether the door has lately refused bulks like it. It must not wait
+     */
+    CompletableFuture<Void> turn(
+            Optional<Team> team, int writes, long bytes, Set<String> to, BooleanSupplier isOfAFlood) {
+        if (writesPerShare == 0 || isOfAFlood.getAsBoolean()) {
             return CompletableFuture.completedFuture(null);
         }
         double cost = Math.max(writes, (double) bytes / BYTES_PER_WRITE);
-        Bulk bulk = new Bulk(team, cost, bytes, to, clock.nanoTime(), new CompletableFuture<>());
+        Bulk bulk = new Bulk(team, cost, bytes, to, isOfAFlood, clock.nanoTime(), new CompletableFuture<>());
         synchronized (this) {
             waiting.add(bulk);
         }
@@ -190,7 +200,9 @@ public final class WriterShares {
     private synchronized void passBeyondShares(List<Bulk> passed) {
         long nowNanos = clock.nanoTime();
         while (!waiting.isEmpty()) {
-            if (!besideQueries || isPastABound(nowNanos)) {
+            if (!besideQueries
+                    || isPastABound(nowNanos)
+                    || waiting.getFirst().isOfAFlood.getAsBoolean()) {
                 pass(waiting.getFirst(), passed);
             } else if (spare.at(nowNanos) >= 0) {
                 Bulk next = waiting.stream()

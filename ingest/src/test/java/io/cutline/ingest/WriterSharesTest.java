@@ -32,6 +32,9 @@ class WriterSharesTest {
     /** The part of the cores that queries take. */
     private double queries = 1.0 / 3;
 
+    /** Whether the door refuses the bulks of "flood". */
+    private boolean isRefusing;
+
     private double busy() {
         double now = sim.nowNanos() / 1e9;
         return queries == 0 ? 0 : Math.min(1, queries + rate("", now - 0.4, now) / CAPACITY);
@@ -55,7 +58,7 @@ class WriterSharesTest {
 
     private CompletableFuture<Void> send(String who, Optional<Team> team, int writes) {
         long cameNanos = sim.nowNanos();
-        return shares.turn(team, writes, 100L * writes, Set.of("orders"))
+        return shares.turn(team, writes, 100L * writes, Set.of("orders"), () -> who.equals("flood") && isRefusing)
                 .thenRun(() -> passed.add(new Passed(who, writes, cameNanos, sim.nowNanos())));
     }
 
@@ -98,6 +101,25 @@ class WriterSharesTest {
         assertThat(rate("one", 10, 30)).isBetween(0.98 * SHARE, 1.15 * SHARE);
         assertThat(rate("three", 10, 30)).isBetween(0.98 * 3 * SHARE, 1.15 * 3 * SHARE);
         assertThat(rate("copy", 10, 30)).isBetween(100.0, SHARE / 10.0);
+    }
+
+    @Test
+    void aFloodWaitsOnlyUntilTheDoorRefusesItAndAReloadOfAnotherIndexStillYields() {
+        queries = 1;
+        List<CompletableFuture<Void>> early =
+                Stream.generate(() -> send("flood", WRITERS, 1000)).limit(100).toList();
+        CompletableFuture<Void> reload = send("reload", WRITERS, 5000);
+        sim.run(ofMillis(300));
+        assertThat(early.getLast()).isNotDone();
+
+        isRefusing = true;
+        assertThat(send("flood", WRITERS, 1000)).isDone();
+        sim.run(ofMillis(40));
+        assertThat(early).allMatch(CompletableFuture::isDone);
+        assertThat(reload).isNotDone();
+
+        isRefusing = false;
+        assertThat(send("flood", WRITERS, 5000)).isNotDone();
     }
 
     @Test

@@ -120,6 +120,11 @@ public final class Documents {
         }
     }
 
+    /** Whether this node has lately refused a bulk for this index, since they came too fast. */
+    public boolean isFlooded(String index) {
+        return door.isFlooded(index);
+    }
+
     /** The index that takes the writes to a name or an alias, as far as this node knows. Never waits or fails. */
     public String likelyTarget(String name) {
         return context.catalog().state().writeIndexOf(name).map(IndexInfo::name).orElse(name);

@@ -58,6 +58,11 @@ final class WriteDoor {
                 || (window.admits(isShortOfMemory()) && (!window.fallsBehind() || window.admitsBeside(backlog())));
     }
 
+    boolean isFlooded(String index) {
+        WriteWindow window = windows.get(index);
+        return window != null && window.isFlooded();
+    }
+
     /**
      * Empty if the bulk is small, and these groups have too many such.
      *

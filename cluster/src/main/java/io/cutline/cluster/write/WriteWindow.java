@@ -315,6 +315,11 @@ final class WriteWindow {
         return bytes < ALWAYS_BYTES / ALWAYS_SMALL_BULKS;
     }
 
+    /** Whether it has lately refused a bulk. */
+    synchronized boolean isFlooded() {
+        return isFlooded(clock.getAsLong());
+    }
+
     private boolean isFlooded(long now) {
         return now - floodUntilNanos < 0;
     }

@@ -44,7 +44,7 @@ public final class Spool extends OutputStream {
         this.folder = folder;
     }
 
-    static Spool inMemory() {
+    public static Spool inMemory() {
         return new Spool(Long.MAX_VALUE, null);
     }
 

@@ -26,14 +26,31 @@ final class ActionShape {
 
     /** Of a line that fits. Empty unless it is printable ASCII with no escape. */
     Optional<String> plainId(byte[] body, int start, int end) {
-        int idStart = start + before.length;
-        int idEnd = end - after.length;
-        for (int i = idStart; i < idEnd; i++) {
-            if (body[i] < ' ' || body[i] == '\\') {
-                return Optional.empty();
+        int idStart = idStart(start);
+        int idEnd = idEnd(end);
+        return isPlain(body, idStart, idEnd)
+                ? Optional.of(new String(body, idStart, idEnd - idStart, StandardCharsets.ISO_8859_1))
+                : Optional.empty();
+    }
+
+    /** Whether the text is printable ASCII that needs no escape. */
+    static boolean isPlain(byte[] text, int from, int to) {
+        for (int i = from; i < to; i++) {
+            if (text[i] < ' ' || text[i] == '\\' || text[i] == '"') {
+                return false;
             }
         }
-        return Optional.of(new String(body, idStart, idEnd - idStart, StandardCharsets.ISO_8859_1));
+        return true;
+    }
+
+    /** In a line that fits, and starts there. */
+    int idStart(int start) {
+        return start + before.length;
+    }
+
+    /** In a line that fits, and ends there. */
+    int idEnd(int end) {
+        return end - after.length;
     }
 
     /** Whether its lines have an id of their own, as text. */
@@ -42,8 +59,8 @@ final class ActionShape {
     }
 
     boolean fits(byte[] body, int start, int end) {
-        int idStart = start + before.length;
-        int idEnd = end - after.length;
+        int idStart = idStart(start);
+        int idEnd = idEnd(end);
         if (idStart > idEnd
                 || !Arrays.equals(body, start, idStart, before, 0, before.length)
                 || !Arrays.equals(body, idEnd, end, after, 0, after.length)) {

@@ -9,13 +9,11 @@ import io.cutline.ingest.BulkRoom;
 import io.cutline.ingest.BulkWrites;
 import io.cutline.ingest.Ingest;
 import io.cutline.ingest.RestoreClaim;
-import io.cutline.ingest.WriteOutcome;
 import io.cutline.server.http.Json;
 import io.cutline.server.http.Reply;
 import io.cutline.server.http.Request;
 import io.cutline.server.http.Router;
 import io.cutline.server.http.Spool;
-import io.cutline.shard.WriteResult;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
@@ -236,19 +234,13 @@ public final class BulkEndpoint {
      */
     private Optional<IOConsumer<JsonGenerator>> refuseUnparsed(Request request) {
         BulkRoom room = ingest.newRoom();
-        if (!BulkSkimmer.skim(request.content(), request.segment("index"), room::count)) {
-            return Optional.empty();
-        }
-        return room.ask().map(refusal -> json -> writeRefusals(json, request, refusal));
+        return BulkSkimmer.skim(request.content(), request.segment("index"), room::count)
+                .flatMap(skimmed -> room.ask().map(refusal -> json -> writeRefusals(json, skimmed, refusal)));
     }
 
-    private void writeRefusals(JsonGenerator json, Request request, CutlineException refusal) throws IOException {
-        var first = new WriteResult.Failed(refusal.code(), refusal.getMessage());
-        var others = new WriteResult.Failed(refusal.code(), "try again shortly");
-        BulkSkimmer.forEachItem(request.content(), request.segment("index"), (action, index, id) -> {
-            boolean isFirst = json.getOutputContext().getEntryCount() == 0;
-            refusedItems.increment();
-            BulkItems.write(json, action, index, id, new WriteOutcome.NoIndex(isFirst ? first : others));
-        });
+    private void writeRefusals(JsonGenerator json, BulkSkimmer skimmed, CutlineException refusal) throws IOException {
+        RefusedItems items = new RefusedItems(json, refusal);
+        skimmed.forEachItem(items);
+        refusedItems.increment(items.finish());
     }
 }

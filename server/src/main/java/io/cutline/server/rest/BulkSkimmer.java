@@ -21,94 +21,145 @@ final class BulkSkimmer {
     /** Every action takes it. */
     private static final byte[] ANY_SOURCE = "{\"doc\":{}}".getBytes(StandardCharsets.UTF_8);
 
-    private record Kind(ActionShape shape, BulkItem.Valid first) {}
+    private static final class Kind {
+        final ActionShape shape;
+        final Action action;
+        final String index;
 
-    private final InputStream body;
-    private final BulkParser parser;
-    private final List<Kind> kinds = new ArrayList<>();
-    private final byte[] buffer = new byte[4 * ActionShape.MOST_BYTES];
-    private int position;
-    private int end;
-    private boolean hasAll;
-    private int lineNumber;
+        /** Stands for the ids that this node would make. */
+        final byte[] madeId;
 
-    private BulkSkimmer(InputStream body, String defaultIndex) {
-        this.body = body;
-        parser = new BulkParser(new byte[0], defaultIndex);
-    }
+        int bytes;
 
-    /**
-     * Tells the tally about what {@link BulkParser#parse} would. An item that is wrong in its id or its source may be told too.
-     *
-     * @return false if that would save little, and then the tally is not whole
-     */
-    static boolean skim(Spool body, String defaultIndex, ObjIntConsumer<String> tally) {
-        try {
-            return body.size() >= LEAST_BYTES
-                    && new BulkSkimmer(body.open(), defaultIndex).skim(tally, Optional.empty());
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+        Kind(ActionShape shape, BulkItem.Valid first) {
+            this.shape = shape;
+            action = first.action();
+            index = first.index();
+            madeId = first.write().id().getBytes(StandardCharsets.UTF_8);
         }
     }
 
     interface Visitor {
         /** @param id may be null */
         void visit(Action action, String index, String id) throws IOException;
+
+        /** For an id that is printable ASCII, and needs no escape. */
+        void visitPlain(Action action, String index, byte[] text, int from, int to) throws IOException;
     }
 
-    /** For a body that has been skimmed to its end. */
-    static void forEachItem(Spool body, String defaultIndex, Visitor visitor) throws IOException {
-        Verify.verify(new BulkSkimmer(body.open(), defaultIndex).skim((_, _) -> {}, Optional.of(visitor)));
+    private final Spool spool;
+    private final BulkParser parser;
+    private final List<Kind> kinds = new ArrayList<>();
+    private final byte[] buffer = new byte[4 * ActionShape.MOST_BYTES];
+    private InputStream body;
+    private int position;
+    private int end;
+    private boolean hasAll;
+    private int lineNumber;
+
+    private BulkSkimmer(Spool spool, String defaultIndex) {
+        this.spool = spool;
+        parser = new BulkParser(new byte[0], defaultIndex);
     }
 
-    private boolean skim(ObjIntConsumer<String> tally, Optional<Visitor> visitor) throws IOException {
-        while (fill()) {
-            int lineEnd = lineEnd();
-            if (lineEnd - position > ActionShape.MOST_BYTES) {
+    /**
+     * Tells the tally about as many bytes for each index as {@link BulkParser#parse} would, but in a few sums. An item that is wrong in its
+     * id or its source may count too.
+     *
+     * @return nothing if that would save little, and then the tally is told nothing
+     */
+    static Optional<BulkSkimmer> skim(Spool body, String defaultIndex, ObjIntConsumer<String> tally) {
+        if (body.size() < LEAST_BYTES) {
+            return Optional.empty();
+        }
+        BulkSkimmer skimmer = new BulkSkimmer(body, defaultIndex);
+        try {
+            if (!skimmer.sumUp()) {
+                return Optional.empty();
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        skimmer.kinds.forEach(kind -> tally.accept(kind.index, kind.bytes));
+        return Optional.of(skimmer);
+    }
+
+    private boolean sumUp() throws IOException {
+        rewind();
+        for (int lineEnd = nextAction(); lineEnd >= 0; lineEnd = nextAction()) {
+            Kind kind = lineEnd - position > ActionShape.MOST_BYTES ? null : kindOf(lineEnd);
+            if (kind == null) {
                 return false;
             }
-            if (BulkParser.isBlank(buffer, position, lineEnd)) {
-                skipLine();
-                continue;
-            }
-            Optional<Kind> alike = kindOf(lineEnd);
-            if (alike.isEmpty()) {
-                return false;
-            }
-            BulkItem.Valid first = alike.get().first;
-            if (visitor.isPresent()) {
-                visitor.get().visit(first.action(), first.index(), idOf(alike.get(), lineEnd));
-            }
-            int bytes = skipLine() + (first.action() == Action.DELETE ? 0 : 1 + skipLine());
-            tally.accept(first.index(), bytes);
+            kind.bytes += skipItem(kind, lineEnd);
         }
         return true;
     }
 
-    private String idOf(Kind kind, int lineEnd) {
-        return kind.shape
-                .plainId(buffer, position, lineEnd)
-                .map(id -> id.isEmpty() ? kind.first.write().id() : id)
-                .orElseGet(() -> parse(lineEnd) instanceof BulkItem.Valid item
+    void forEachItem(Visitor visitor) throws IOException {
+        rewind();
+        for (int lineEnd = nextAction(); lineEnd >= 0; lineEnd = nextAction()) {
+            Kind kind = Verify.verifyNotNull(kindOf(lineEnd));
+            int idStart = kind.shape.idStart(position);
+            int idEnd = kind.shape.idEnd(lineEnd);
+            if (kind.shape.hasId() && idStart < idEnd && ActionShape.isPlain(buffer, idStart, idEnd)) {
+                visitor.visitPlain(kind.action, kind.index, buffer, idStart, idEnd);
+            } else if (!kind.shape.hasId() && ActionShape.isPlain(kind.madeId, 0, kind.madeId.length)) {
+                visitor.visitPlain(kind.action, kind.index, kind.madeId, 0, kind.madeId.length);
+            } else {
+                String id = parse(lineEnd) instanceof BulkItem.Valid item
                         ? item.write().id()
-                        : null);
+                        : null;
+                visitor.visit(kind.action, kind.index, id);
+            }
+            skipItem(kind, lineEnd);
+        }
+    }
+
+    private void rewind() {
+        body = spool.open();
+        position = 0;
+        end = 0;
+        hasAll = false;
+        lineNumber = 0;
+    }
+
+    /** Goes to the next line that is not blank, and gives its end, or as far as the buffer has it. Negative if there is none. */
+    private int nextAction() throws IOException {
+        while (fill()) {
+            int lineEnd = lineEnd();
+            if (lineEnd - position > ActionShape.MOST_BYTES || !BulkParser.isBlank(buffer, position, lineEnd)) {
+                return lineEnd;
+            }
+            skipLine();
+        }
+        return -1;
+    }
+
+    /** Gives its length. */
+    private int skipItem(Kind kind, int lineEnd) throws IOException {
+        int length = lineEnd - position;
+        lineNumber++;
+        position = Math.min(lineEnd + 1, end);
+        return kind.action == Action.DELETE ? length : length + 1 + skipLine();
     }
 
     private BulkItem parse(int lineEnd) {
         return parser.item(buffer, position, lineEnd, lineNumber + 1, ANY_SOURCE::clone);
     }
 
-    private Optional<Kind> kindOf(int lineEnd) {
-        for (Kind kind : kinds) {
-            if (kind.shape.fits(buffer, position, lineEnd)) {
-                return Optional.of(kind);
+    /** Null if the line is wrong, or there are too many kinds. */
+    private Kind kindOf(int lineEnd) {
+        for (int at = kinds.size() - 1; at >= 0; at--) {
+            if (kinds.get(at).shape.fits(buffer, position, lineEnd)) {
+                return kinds.get(at);
             }
         }
         if (kinds.size() < MOST_SHAPES && parse(lineEnd) instanceof BulkItem.Valid first) {
-            kinds.addFirst(new Kind(new ActionShape(buffer, position, lineEnd), first));
-            return Optional.of(kinds.getFirst());
+            kinds.add(new Kind(new ActionShape(buffer, position, lineEnd), first));
+            return kinds.getLast();
         }
-        return Optional.empty();
+        return null;
     }
 
     /** Gives its length. */

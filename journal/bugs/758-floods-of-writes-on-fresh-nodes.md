@@ -1,0 +1,29 @@
+# Fresh nodes collapsed in a flood of writes (758, of 43)
+
+**Who found it.** A model's independent test of floods, at 5ab525a0. It proved the first two causes by a flag and a setting.
+
+**How it showed.** Three new nodes that were offered 250 bulks a second for each core saved a third of what warm ones do, with a p99 of 5 to 7 s. `flood_stalls_on_flushes.py` failed again.
+
+**The causes, and their fixes.**
+
+| cause | fix |
+| --- | --- |
+| `-XX:+SkipTier2IfPossible` left trained methods interpreted until the best compiler got to them, which on full cores took minutes. | The flag is gone. They are still compiled eagerly, by the quick compiler first. |
+| Beside any query, `WriterShares` held a flood's bulks for its full 2 s, parsed, and unseen by the door. | A bulk does not wait while most of it is for indices whose `WriteWindow` has refused in the last second. |
+| Refusing cost a third of the cores. Each of a bulk's 500 items went through the JSON generator, in code that no training had run. | `RefusedItems` copies all but the id from the first item. The skimmer keeps its kinds for the second pass, and tallies once for each kind. |
+
+**Measured** by `fresh_nodes_interpret_a_flood_of_writes.py`, on four cores of a machine whose other 28 were overloaded. A core then did about a fifth of the work that it had done for the finder, so the flood was about 30 times the capacity.
+
+| build | saved a second | p99 to an answer or a refusal, s |
+| --- | --- | --- |
+| 5ab525a0 | 8 | 39.3 |
+| without the flag, and with the shares' fix | 22, and 10 under a profiler | 4.1, 8.8 |
+| with cheap refusals too | 32, 35, 22, 26, and 26 and 18 under profilers | 3.1, 3.6, **4.9, 4.8,** 3.8, **6.0** |
+
+**On such cores the script's 4 s are still missed in half of the runs.** A quarter of the first 10 s goes to the interpreter, and each thread waits twelve times as long as it runs. The 16 bulks that each node always takes are then seconds of work.
+
+**What did not help,** one run each: six or nine compiler threads (7.2 and 6.1 s), nine without eager compiling (5.8 s), the quick compiler alone (7.3 s), and no shares at all (4.6 s).
+
+**Tests.** `WriterSharesTest.aFloodWaitsOnlyUntil…` failed before. `RefusedItemsTest` checks the new answer item by item. The flag has only the scripts.
+
+**The cost.** The flag had been chosen for the first joins after a first load: [a p99 of 1.2 s against 2.8](../warming-up.md#after-a-first-load-the-ahead-of-time-cache). That was not timed again. A reload that is fast enough to be refused no longer yields to queries while it is.
