@@ -6,13 +6,13 @@ import com.google.re2j.PatternSyntaxException;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.cpu.Effort;
+import io.cutline.core.expr.value.RegexClasses.Spelling;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 
 /**
  * The regular expressions that mean the same in PostgreSQL and in RE2, whose matching takes linear time. The others are
@@ -32,6 +32,9 @@ public final class Regex {
 
     /** A match that cannot take more steps than this runs on the text itself, which is faster. */
     private static final long UNCOUNTED_STEPS = 1 << 18;
+
+    /** RE2/J copies the rest of a pattern for each member of a class. */
+    private static final int CHARS_COPIED_PER_STEP = 64;
 
     private static final Pattern ESCAPED_SIGN = Pattern.compile("\\\\[^a-zA-Z0-9]");
 
@@ -60,16 +63,14 @@ public final class Regex {
     private static final Pattern QUANTIFIER = Pattern.compile("[*+?]|\\{.+");
 
     private final Pattern compiled;
-    private final RegexClasses classes;
-    private final long bytesOfClasses;
+    private final Spelling spelling;
 
     /** The most work for one character of a text. */
     private final long stepsPerChar;
 
-    private Regex(Pattern compiled, String written, RegexClasses classes, long stepsPerChar) {
+    private Regex(Pattern compiled, Spelling spelling, long stepsPerChar) {
         this.compiled = compiled;
-        this.classes = classes;
-        this.bytesOfClasses = bytesOfClasses(written);
+        this.spelling = spelling;
         this.stepsPerChar = stepsPerChar;
     }
 
@@ -83,8 +84,9 @@ public final class Regex {
         long bytes = size * BYTES_PER_INSTRUCTION + bytesOfClasses(pattern);
         room.accept(bytes);
         Effort.spend(bytes);
-        var classes = new RegexClasses(letters, ignoreCase);
-        return new Regex(parse(pattern, classes, 0), pattern, classes, size);
+        List<String> items = supportedItems(pattern);
+        Spelling spelling = new RegexClasses(letters, ignoreCase).spellingOf(items);
+        return new Regex(parse(items, spelling, 0), spelling, size);
     }
 
     /**
@@ -113,12 +115,14 @@ public final class Regex {
         if (lazy > 0 && (lazy < quantifiers || !flat)) {
             throw unsupported(pattern);
         }
-        Pattern compiled = parse(pattern, classes, lazy == 0 ? Pattern.LONGEST_MATCH : 0);
+        List<String> items = supportedItems(pattern);
+        Spelling spelling = classes.spellingOf(items);
+        Pattern compiled = parse(items, spelling, lazy == 0 ? Pattern.LONGEST_MATCH : 0);
         // Each thread of a match copies its groups.
-        Regex regex = new Regex(compiled, pattern, classes, size(pattern) * (1 + compiled.groupCount() / 8));
+        Regex regex = new Regex(compiled, spelling, size(pattern) * (1 + compiled.groupCount() / 8));
         return new RegexSearch(
                 regex,
-                flat || compiled.groupCount() == 0 ? null : new RegexGroups(items(pattern)),
+                flat || compiled.groupCount() == 0 ? null : new RegexGroups(items),
                 more -> room.accept(bytes + more));
     }
 
@@ -128,15 +132,15 @@ public final class Regex {
      * @param atStart whether that begins where the text does, so that {@code ^} can match. Likewise {@code atEnd}
      */
     Regex part(String pattern, boolean atStart, boolean atEnd) {
-        String anchored = items(pattern).stream()
+        List<String> anchored = items(pattern).stream()
                 .map(item -> (item.equals("^") && !atStart) || (item.equals("$") && !atEnd) ? "[^\\d\\D]" : item)
-                .collect(Collectors.joining());
-        return new Regex(parse(anchored, classes, Pattern.LONGEST_MATCH), anchored, classes, stepsPerChar);
+                .toList();
+        return new Regex(parse(anchored, spelling, Pattern.LONGEST_MATCH), spelling, stepsPerChar);
     }
 
     /** The most that a {@link #part} takes. */
     long bytesOfAPart() {
-        return stepsPerChar * 3 * BYTES_PER_INSTRUCTION + bytesOfClasses;
+        return stepsPerChar * 3 * BYTES_PER_INSTRUCTION;
     }
 
     private static List<String> items(String pattern) {
@@ -157,13 +161,18 @@ public final class Regex {
     public boolean isIn(String text) {
         long mostSteps = stepsPerChar * text.length();
         if (mostSteps > UNCOUNTED_STEPS) {
-            return matcher(text).find();
+            return matcher(encoded(text)).find();
         }
         Effort.spend(mostSteps);
-        return compiled.matcher(text).find();
+        return compiled.matcher(encoded(text)).find();
     }
 
-    /** Each of its searches may read on to the end of the text, so all are counted. */
+    /** What its matchers, and those of its parts, must be given for this text. Each character keeps its place. */
+    String encoded(String text) {
+        return spelling.alphabet().encoded(text);
+    }
+
+    /** For an {@link #encoded} text. Each of its searches may read on to the end, so all are counted. */
     Matcher matcher(CharSequence text) {
         return compiled.matcher(new Counted(text, stepsPerChar));
     }
@@ -175,42 +184,40 @@ public final class Regex {
         }
     }
 
-    private static Pattern parse(String pattern, RegexClasses classes, int flags) {
+    private static List<String> supportedItems(String pattern) {
         if (READ_OTHERWISE
-                        .matcher(ESCAPED_SIGN.matcher(pattern).replaceAll("_"))
-                        .find()
-                || hasBrokenRange(pattern)) {
+                .matcher(ESCAPED_SIGN.matcher(pattern).replaceAll("_"))
+                .find()) {
             throw unsupported(pattern);
         }
-        try {
-            return Pattern.compile(respelled(pattern, classes), flags | Pattern.DOTALL);
-        } catch (PatternSyntaxException _) {
-            throw unsupported(pattern);
-        }
-    }
-
-    private static boolean hasBrokenRange(String pattern) {
-        return pattern.contains("[")
-                && pattern.contains("-")
-                && items(pattern).stream().anyMatch(item -> item.startsWith("[") && !HAS_SOUND_RANGES.test(item));
-    }
-
-    /** To RE2 a count with a leading zero is plain text. */
-    private static String respelled(String pattern, RegexClasses classes) {
-        StringBuilder result = new StringBuilder();
+        List<String> items = items(pattern);
         boolean afterAnchor = false;
-        for (String item : items(pattern)) {
+        for (String item : items) {
             // RE2 would repeat an anchor, which PostgreSQL rejects.
             if (item.equals("[")
                     || item.equals("[]")
                     || item.equals("[^]")
+                    || (item.startsWith("[") && pattern.contains("-") && !HAS_SOUND_RANGES.test(item))
                     || (afterAnchor && QUANTIFIER.matches(item))) {
                 throw unsupported(pattern);
             }
-            result.append(item.startsWith("{") ? item.replaceAll("\\b0+\\B", "") : classes.respelled(item));
             afterAnchor = item.equals("^") || item.equals("$");
         }
-        return result.toString();
+        return items;
+    }
+
+    private static Pattern parse(List<String> items, Spelling spelling, int flags) {
+        StringBuilder respelled = new StringBuilder();
+        for (String item : items) {
+            // To RE2 a count with a leading zero is plain text.
+            respelled.append(item.startsWith("{") ? item.replaceAll("\\b0+\\B", "") : spelling.of(item));
+        }
+        Effort.spend((long) respelled.length() * respelled.length() / CHARS_COPIED_PER_STEP);
+        try {
+            return Pattern.compile(respelled.toString(), flags | Pattern.DOTALL);
+        } catch (PatternSyntaxException _) {
+            throw unsupported(String.join("", items));
+        }
     }
 
     private static long bytesOfClasses(String pattern) {
@@ -218,6 +225,7 @@ public final class Regex {
                 ? RegexClasses.MOST_BYTES
                         * items(pattern).stream()
                                 .filter(RegexClasses::mayBeLarge)
+                                .distinct()
                                 .count()
                 : 0;
     }

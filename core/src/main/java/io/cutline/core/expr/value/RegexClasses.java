@@ -3,6 +3,10 @@ package io.cutline.core.expr.value;
 import com.google.common.base.Suppliers;
 import com.ibm.icu.text.UnicodeSet;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.cpu.Effort;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
@@ -39,6 +43,12 @@ record RegexClasses(Letters letters, boolean ignoresCase) {
             Map.entry("digit", "[0-9]"),
             Map.entry("xdigit", "[0-9A-Fa-f]"));
 
+    /** What RE2 means by {@code \w}. */
+    private static final UnicodeSet ASCII_WORD = new UnicodeSet("[0-9A-Za-z_]").freeze();
+
+    private static final UnicodeSet ASCII_SIGNS =
+            new UnicodeSet(0, 0x7f).removeAll(ASCII_WORD).freeze();
+
     private static final Map<String, UnicodeSet> BUILT = new ConcurrentHashMap<>();
     private static final Supplier<UnicodeSet> CASED =
             Suppliers.memoize(() -> new UnicodeSet("[:Changes_When_Casemapped:]").freeze());
@@ -48,17 +58,47 @@ record RegexClasses(Letters letters, boolean ignoresCase) {
         return item.length() > 1 && (item.contains("[:") || item.contains("\\w") || item.contains("\\W"));
     }
 
-    /** Gives anything but a class or a letter as it is. */
-    String respelled(String item) {
-        if (item.startsWith("[")) {
-            boolean negated = item.startsWith("[^");
-            UnicodeSet members = members(item.substring(negated ? 2 : 1, item.length() - 1));
-            return written(negated ? members.complement() : members);
+    /**
+     * A pattern's items as RE2 must be given them.
+     *
+     * @param classes those that are written otherwise
+     * @param alphabet in which they are written, and in which texts must be
+     */
+    record Spelling(Map<String, String> classes, RegexAlphabet alphabet) {
+        String of(String item) {
+            return classes.getOrDefault(item, item);
         }
+    }
+
+    Spelling spellingOf(List<String> items) {
+        Map<String, UnicodeSet> matched = new LinkedHashMap<>();
+        for (String item : items) {
+            if (isSpelledOut(item)) {
+                matched.computeIfAbsent(item, this::matchedBy);
+            }
+        }
+        RegexAlphabet alphabet = RegexAlphabet.of(matched.values());
+        Map<String, String> classes = new HashMap<>();
+        matched.forEach((item, members) -> classes.put(item, written(alphabet.codesOf(members))));
+        return new Spelling(classes, alphabet);
+    }
+
+    /** A class, a letter whose case is ignored, and any character outside ASCII. */
+    private boolean isSpelledOut(String item) {
         int first = item.codePointAt(0);
-        boolean isShortClass = first == '\\' && item.length() == 2 && "sSwW".indexOf(item.charAt(1)) >= 0;
-        boolean hasCases = ignoresCase && letters.lower(first) != letters.upper(first);
-        return isShortClass || hasCases ? written(members(item)) : item;
+        return first == '['
+                || (first == '\\' && item.length() == 2 && "sSwW".indexOf(item.charAt(1)) >= 0)
+                || (ignoresCase && letters.lower(first) != letters.upper(first))
+                || item.charAt(item.length() - 1) >= 0x80;
+    }
+
+    private UnicodeSet matchedBy(String item) {
+        if (!item.startsWith("[")) {
+            return members(item);
+        }
+        boolean negated = item.startsWith("[^");
+        UnicodeSet members = members(item.substring(negated ? 2 : 1, item.length() - 1));
+        return negated ? members.complement() : members;
     }
 
     private UnicodeSet members(String list) {
@@ -91,6 +131,7 @@ record RegexClasses(Letters letters, boolean ignoresCase) {
 
     /** A title case such as ǅ is neither, and so does not match itself. */
     private void addCases(int character, UnicodeSet into) {
+        Effort.step();
         into.add(letters.lower(character)).add(letters.upper(character));
     }
 
@@ -122,20 +163,30 @@ record RegexClasses(Letters letters, boolean ignoresCase) {
         return control < 0 ? written.codePointAt(1) : "\n\r\t\f".charAt(control);
     }
 
-    private static String written(UnicodeSet members) {
-        if (members.isEmpty()) {
+    /** As short as can be, since RE2/J takes time for each member. */
+    private static String written(UnicodeSet all) {
+        if (all.isEmpty()) {
             return "[^\\d\\D]";
         }
-        StringBuilder text = new StringBuilder("[");
+        boolean negated = all.containsAll(ASCII_SIGNS) && all.containsNone(ASCII_WORD);
+        UnicodeSet members = negated ? new UnicodeSet(all).complement() : new UnicodeSet(all);
+        StringBuilder text = new StringBuilder(negated ? "[^" : "[");
+        if (members.containsAll(ASCII_WORD)) {
+            members.removeAll(ASCII_WORD);
+            text.append("\\w");
+        }
         for (int range = 0; range < members.getRangeCount(); range++) {
             append(members.getRangeStart(range), text);
-            append(members.getRangeEnd(range), text.append('-'));
+            if (members.getRangeEnd(range) > members.getRangeStart(range)) {
+                append(members.getRangeEnd(range), text.append('-'));
+            }
         }
         return text.append(']').toString();
     }
 
     private static void append(int character, StringBuilder text) {
-        if (character < 0x80 || Character.getType(character) == Character.SURROGATE) {
+        if ((character < 0x80 && !Character.isLetterOrDigit(character))
+                || Character.getType(character) == Character.SURROGATE) {
             text.append("\\x{").append(Integer.toHexString(character)).append('}');
         } else {
             text.appendCodePoint(character);

@@ -59,7 +59,7 @@ public final class RegexSearch {
     /** The matches in one text, which do not overlap. */
     public final class Matches {
         private final String text;
-
+        private final String encoded;
         private final Matcher matcher;
         private final ValueBudget budget;
         private int from;
@@ -70,8 +70,8 @@ public final class RegexSearch {
         private Matches(String text, long start, ValueBudget budget) {
             this.text = text;
             this.budget = budget;
-
-            matcher = regex.matcher(text);
+            encoded = regex.encoded(text);
+            matcher = regex.matcher(encoded);
             from = start == 1
                     ? 0
                     : start - 1 > Strings.length(text)
@@ -121,7 +121,7 @@ public final class RegexSearch {
         private int longest(String pattern, int start, int limit) {
             int end = limit < text.length() && Character.isLowSurrogate(text.charAt(limit)) ? limit - 1 : limit;
             Matcher found = compiled(new Part(pattern, start == 0, end == text.length()))
-                    .matcher(CharBuffer.wrap(text, start, end));
+                    .matcher(CharBuffer.wrap(encoded, start, end));
             return found.lookingAt() ? start + found.end() : -1;
         }
 
