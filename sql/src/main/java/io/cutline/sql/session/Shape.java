@@ -3,6 +3,7 @@ package io.cutline.sql.session;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.Expr;
+import io.cutline.core.expr.eval.Folding;
 import io.cutline.core.expr.typing.Typing;
 import io.cutline.core.expr.value.TextFormat;
 import io.cutline.core.wire.Tags;
@@ -102,17 +103,19 @@ record Shape(
         List<Expr.Literal> values = new ArrayList<>(literals);
         for (int i = 0; i < values.size(); i++) {
             if (values.get(i).type() == Type.UNKNOWN) {
-                if (Typing.isReadLate(types.get(i), (String) values.get(i).value())) {
-                    throw ErrorCode.TOO_LARGE.error("a long array must stay a literal");
-                }
-                values.set(
-                        i,
-                        new Expr.Literal(
-                                types.get(i),
-                                TextFormat.parse(
-                                        types.get(i), (String) values.get(i).value(), zones.ofLiterals())));
+                values.set(i, read((String) values.get(i).value(), types.get(i)));
             }
         }
         return values;
+    }
+
+    /** Nothing is charged for a value but its text. */
+    private Expr.Literal read(String text, Type type) {
+        if (!Typing.isReadLate(type, text)
+                && Folding.ofText(text, type, TextFormat.parse(type, text, zones.ofLiterals()))
+                        instanceof Expr.Literal value) {
+            return value;
+        }
+        throw ErrorCode.TOO_LARGE.error("a value that is much larger than its text must stay a literal");
     }
 }

@@ -95,7 +95,7 @@ final class TextFunctions {
             case TO_CHAR, PARSE_TIME -> a -> 24L * a.text(1).length();
             case UNACCENT -> a -> 4L * a.text(0).length();
             case SIMILARITY -> a -> 8L * (a.text(0).length() + a.text(1).length());
-            case JSONB_CONTAINS, JSONB_HAS ->
+            case JSONB_CONTAINS ->
                 a -> (long) Jsonb.WORKING_CHARS_PER_CHAR
                         * (a.text(0).length() + a.text(1).length());
             case CAST ->

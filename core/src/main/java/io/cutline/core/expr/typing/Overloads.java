@@ -4,6 +4,7 @@ import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.value.Casts;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +34,11 @@ final class Overloads<T> {
         return byName.containsKey(name);
     }
 
+    /** The forms of each name. */
+    Map<String, List<Signature<T>>> all() {
+        return Collections.unmodifiableMap(byName);
+    }
+
     Optional<Signature<T>> exact(String name, List<Type> args) {
         return byName.getOrDefault(name, List.of()).stream()
                 .filter(form -> form.params().equals(args))
@@ -58,6 +64,11 @@ final class Overloads<T> {
         forms = best(forms, args, (arg, param) -> arg == Type.UNKNOWN && param == Type.TEXT);
         if (agreeOnUnknowns(forms, args)) {
             forms = best(forms, args, (arg, param) -> arg == Type.UNKNOWN && isPreferred(param));
+        }
+        if (args.contains(Type.TIME)
+                && exact(name, List.of(Type.TIME, Type.TIME)).isEmpty()) {
+            // PostgreSQL's last resort is to take it for a time too, which there converts unasked to an interval.
+            forms = best(forms, args, (arg, param) -> arg == Type.UNKNOWN && param == Type.INTERVAL);
         }
         if (forms.size() > 1) {
             throw ErrorCode.AMBIGUOUS_FUNCTION.error(describe(name, args), " is not unique: add a cast");

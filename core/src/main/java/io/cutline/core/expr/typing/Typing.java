@@ -9,6 +9,7 @@ import io.cutline.core.expr.Op;
 import io.cutline.core.expr.SortKey;
 import io.cutline.core.expr.eval.Folding;
 import io.cutline.core.expr.value.Casts;
+import io.cutline.core.expr.value.DigitCount;
 import io.cutline.core.expr.value.TextFormat;
 import io.cutline.core.expr.value.Zone;
 import java.math.BigDecimal;
@@ -37,7 +38,7 @@ public final class Typing {
         }
     }
 
-    private static final int LONGEST_EARLY_ARRAY = 4096;
+    private static final int LONGEST_READ_EARLY = 4096;
     private static final Set<String> JSON_OPERATORS = Set.of("->", "->>", "#>", "#>>");
 
     /** These are functions of the array that {@code array_agg} gathers. */
@@ -61,9 +62,9 @@ public final class Typing {
         return new Expr.Literal(Type.UNKNOWN, text);
     }
 
-    /** Whether a string is an array so long that it is left for the query to read, whose memory is charged. */
+    /** Whether a string is an array or a jsonb so long that it is left for the query to read, whose memory is charged. */
     public static boolean isReadLate(Type type, String text) {
-        return type.isArray() && text.length() > LONGEST_EARLY_ARRAY;
+        return DigitCount.bytesToRead(type, text.length()) > 0 && text.length() > LONGEST_READ_EARLY;
     }
 
     public static Expr nullLiteral() {

@@ -13,7 +13,7 @@ import java.util.regex.Pattern;
 final class ClockText {
     /** An offset is dropped, as in PostgreSQL. pgjdbc sends one. */
     private static final Pattern INPUT = Pattern.compile(
-            "(?i)(\\d\\d?):(\\d\\d?)(?::(\\d\\d?(?:\\.\\d{0,30})?))? *(am|pm)? *(?:z|[-+](?:0\\d|1[0-5])(?::[0-5]\\d)?)?");
+            "(?i)(\\d\\d?):(\\d\\d?)(?::(\\d\\d?(?:\\.\\d{0,30})?))? *+(am|pm)? *+(?:z|[-+](?:0\\d|1[0-5])(?::[0-5]\\d)?)?");
 
     private static final Pattern OTHER_FORM = Pattern.compile("(?is)now|allballs|.*\\d.*");
 

@@ -1,10 +1,13 @@
 package io.cutline.core.expr.value;
 
 import io.cutline.core.ErrorCode;
+import io.cutline.core.cpu.Effort;
 import io.cutline.core.data.ObjectVector;
 import io.cutline.core.data.SqlArray;
 import io.cutline.core.data.Type;
 import java.math.BigDecimal;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 
 /**
  * Counts the digits of a statement's numeric parameters as they are read, since nine characters can stand for 130,000 digits.
@@ -18,11 +21,28 @@ public final class DigitCount {
     private long digits;
     private long elements;
 
-    /** The most that a value takes, if it is an array, when it is read from so many bytes or characters. */
+    /** The most that a value takes, if it is an array or a jsonb, when it is read from so many bytes or characters. */
     public static long bytesToRead(Type type, long length) {
+        if (type == Type.JSONB) {
+            return 4L * Jsonb.WORKING_CHARS_PER_CHAR * Math.max(0, length);
+        }
         return type.isArray()
                 ? TextArray.BYTES_PER_ELEMENT * Math.clamp(length / 2, 0, MOST_ELEMENTS) + 2 * Math.max(0, length)
                 : 0;
+    }
+
+    /**
+     * Reads and counts a parameter that came as so many bytes or characters.
+     *
+     * @param charge is told beforehand what the reading takes. It is left with what the value takes beyond its text
+     */
+    public Object read(Type type, long length, LongConsumer charge, Supplier<Object> reading) {
+        long workingBytes = bytesToRead(type, length);
+        charge.accept(workingBytes);
+        Effort.step();
+        Object value = add(reading.get());
+        charge.accept(Math.max(0, ObjectVector.widthOf(value) - 2 * length) - workingBytes);
+        return value;
     }
 
     public static void requireFewElements(long count) {

@@ -9,7 +9,6 @@ import io.cutline.core.data.Type;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -22,8 +21,17 @@ public final class Jsonb {
     /** By exponents that are written out. */
     private static final int MOST_ADDED_CHARS = 1 << 18;
 
-    private static final Comparator<String> KEY_ORDER =
-            Comparator.<String>comparingInt(Utf8::encodedLength).thenComparing(Values::compare);
+    /** Shorter ones come first. */
+    private record Key(String name, int bytes) implements Comparable<Key> {
+        Key(String name) {
+            this(name, Utf8.encodedLength(name));
+        }
+
+        @Override
+        public int compareTo(Key other) {
+            return bytes == other.bytes ? Values.compare(name, other.name) : Integer.compare(bytes, other.bytes);
+        }
+    }
 
     private Jsonb() {}
 
@@ -51,12 +59,20 @@ public final class Jsonb {
 
     /** Whether the text is one of its keys, one of its elements, or itself. */
     public static boolean has(String json, String text) {
-        Object tree = treeOf(json);
-        return switch (tree) {
-            case Map<?, ?> object -> object.containsKey(text);
-            case List<?> array -> array.contains(text);
-            default -> text.equals(tree);
-        };
+        return JsonText.read(json, parser -> {
+            JsonToken sought =
+                    parser.currentToken() == JsonToken.START_OBJECT ? JsonToken.FIELD_NAME : JsonToken.VALUE_STRING;
+            if (parser.currentToken().isStructStart()) {
+                parser.nextToken();
+            }
+            for (; parser.hasCurrentToken(); parser.skipChildren().nextToken()) {
+                Effort.step();
+                if (parser.currentToken() == sought && parser.getText().equals(text)) {
+                    return true;
+                }
+            }
+            return false;
+        });
     }
 
     public static boolean contains(String json, String part) {
@@ -85,13 +101,15 @@ public final class Jsonb {
         return JsonText.read(json, Jsonb::tree);
     }
 
+    /** Only {@link #write} expands exponents, so a tree is never much larger than its text. */
     private static Object tree(JsonParser parser) throws IOException {
         Effort.step();
+        Effort.spend(parser.getTextLength());
         return switch (parser.currentToken()) {
             case START_OBJECT -> {
-                Map<String, Object> members = new TreeMap<>(KEY_ORDER);
+                Map<Key, Object> members = new TreeMap<>();
                 while (parser.nextToken() == JsonToken.FIELD_NAME) {
-                    String name = text(parser);
+                    Key name = new Key(text(parser));
                     parser.nextToken();
                     members.put(name, tree(parser));
                 }
@@ -107,7 +125,7 @@ public final class Jsonb {
             case VALUE_STRING -> text(parser);
             case VALUE_TRUE, VALUE_FALSE -> parser.getBooleanValue();
             case VALUE_NULL -> JsonToken.VALUE_NULL;
-            default -> TextFormat.parse(Type.NUMERIC, parser.getText());
+            default -> TextFormat.decimal(parser.getText());
         };
     }
 
@@ -123,6 +141,7 @@ public final class Jsonb {
         if (text.length() > mostChars) {
             throw ErrorCode.TOO_LARGE.error("the numbers of a jsonb value are too long when written out");
         }
+        Effort.step();
         int start = text.length() + 1;
         switch (value) {
             case Map<?, ?> members -> {
@@ -138,6 +157,7 @@ public final class Jsonb {
                 elements.forEach(element -> write(element, text.append(text.length() > start ? ", " : ""), mostChars));
                 text.append(']');
             }
+            case Key key -> write(key.name(), text, mostChars);
             case String string -> text.append(JsonOutput.write(string, JsonOutput.Form.STRING, _ -> {}));
             case BigDecimal number -> text.append(TextFormat.format(Type.NUMERIC, number));
             case Boolean truth -> text.append(truth);

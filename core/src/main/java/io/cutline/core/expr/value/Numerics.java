@@ -57,11 +57,16 @@ public final class Numerics {
         return value;
     }
 
-    /** Any BigDecimal as a numeric. The limits also keep a hostile exponent from filling the heap. */
-    public static BigDecimal of(BigDecimal value) {
+    /** The limits also keep a hostile exponent from filling the heap. */
+    static void checkDigits(BigDecimal value) {
         if ((long) value.precision() - value.scale() > MAX_WHOLE_DIGITS || value.scale() > MAX_SCALE) {
             throw overflow();
         }
+    }
+
+    /** Any BigDecimal as a numeric. */
+    public static BigDecimal of(BigDecimal value) {
+        checkDigits(value);
         BigDecimal numeric = value.scale() < 0 ? value.setScale(0) : value;
         Values.spendOn(numeric);
         return numeric;

@@ -3,6 +3,7 @@ package io.cutline.core.expr.value;
 import com.fasterxml.jackson.core.io.NumberInput;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.cpu.Effort;
 import io.cutline.core.data.Interval;
 import io.cutline.core.data.SqlArray;
 import io.cutline.core.data.Type;
@@ -55,6 +56,7 @@ public final class TextFormat {
 
     /** The boxed value, or the error that PostgreSQL gives. The zone is that of a {@code timestamptz} that names none. */
     public static Object parse(Type type, String text, Zone zone) {
+        Effort.spend(text.length());
         String bare = Strings.trim(text, SPACE, true, true);
         return switch (type) {
             case TEXT, UNKNOWN -> text;
@@ -155,11 +157,18 @@ public final class TextFormat {
         if (!DECIMAL.matcher(text).matches()) {
             throw invalid(Type.NUMERIC, text);
         }
+        return Numerics.of(decimal(text));
+    }
+
+    /** Of a number that is well formed. It is within the range of a numeric, but its exponent is not yet written out. */
+    static BigDecimal decimal(String text) {
         if (text.length() > MAX_NUMERIC_LENGTH) {
             throw Numerics.overflow();
         }
         try {
-            return Numerics.of(NumberInput.parseBigDecimal(text, /* useFastParser= */ true));
+            BigDecimal value = NumberInput.parseBigDecimal(text, /* useFastParser= */ true);
+            Numerics.checkDigits(value);
+            return value;
         } catch (NumberFormatException _) {
             throw Numerics.overflow();
         }
