@@ -69,3 +69,27 @@ SELECT count(*) BETWEEN 300 AND 700 FROM sales a, sales b, sales c WHERE random(
 SELECT count(DISTINCT random()), sum(random()) BETWEEN 0.01 AND 9.99 FROM sales
 SELECT count(DISTINCT r) FROM (SELECT random() r FROM sales UNION ALL SELECT random() FROM sales) t
 unsupported SELECT (SELECT random() WHERE id > 0) FROM sales
+SELECT bool_and(r <= n) FROM (SELECT r, lead(r) OVER () n FROM (SELECT random() r FROM generate_series(1, 50) ORDER BY random()) s) z
+SELECT bool_and(r <= n) FROM (SELECT r, lead(r) OVER () n FROM (SELECT random() q, 1 + random() r FROM sales a, sales b ORDER BY 1 + random()) s) z
+SELECT bool_and(r <= n) FROM (SELECT r, lead(r) OVER () n FROM (SELECT random() r FROM sales a, sales b ORDER BY 1 + random()) s) z
+SELECT bool_and(r <= n) FROM (SELECT r, lead(r) OVER () n FROM (SELECT sum(random()) r FROM sales a, sales b GROUP BY a.id ORDER BY sum(random())) s) z
+SELECT count(*) FROM (SELECT DISTINCT floor(random() * 2) FROM sales a, sales b ORDER BY floor(random() * 2)) t
+SELECT DISTINCT ON (floor(random() * 2)) floor(random() * 2) FROM sales a, sales b ORDER BY floor(random() * 2)
+SELECT floor(random() * 2), count(*) > 1 FROM sales a, sales b GROUP BY 1 ORDER BY 1
+SELECT floor(random() * 2), count(*) > 1 FROM generate_series(1, 200) GROUP BY floor(random() * 2) ORDER BY floor(random() * 2)
+SELECT floor(random() * 2) k, count(*) = 200 FROM generate_series(1, 200) GROUP BY ROLLUP (k) ORDER BY 1
+SELECT count(*), sum(n) FROM (SELECT count(*) n FROM sales a, sales b GROUP BY random()) t
+unsupported SELECT floor(random() * 2) + 1 FROM sales GROUP BY floor(random() * 2)
+unsupported SELECT random() r, generate_series(1, 2) n FROM sales GROUP BY r, n
+SELECT count(*) BETWEEN 300 AND 700 FROM (SELECT FROM sales a, sales b, sales c GROUP BY a.id, b.id, c.id HAVING random() < 0.5) t
+SELECT count(DISTINCT r), min(n) FROM (SELECT random() r, count(*) n FROM sales) t
+SELECT count(DISTINCT r) FROM (SELECT rank() OVER (PARTITION BY g ORDER BY random()) r FROM (SELECT id % 1 g FROM sales) s) t
+SELECT count(DISTINCT r) FROM (SELECT sum(random()) OVER (PARTITION BY country) r FROM sales GROUP BY country) t
+SELECT bool_and(k = n) FROM (SELECT k, rank() OVER (ORDER BY r) n FROM (SELECT random() r, rank() OVER (ORDER BY random()) k FROM sales) s) t
+SELECT count(DISTINCT r) FROM (SELECT random() r FROM sales, (SELECT id AS other FROM sales) o) t
+SELECT count(*) FROM (SELECT floor(random() * 2) IN (SELECT 0) AS b FROM sales a, sales b GROUP BY 1) t
+SELECT n, random() < 1 FROM (SELECT id AS n FROM sales ORDER BY id DESC) s LIMIT 3
+
+-- Ties are by the keys that are written
+SELECT * FROM (SELECT id / 4 k, generate_series(1, 2) FROM sales ORDER BY k DESC FETCH FIRST 1 ROW WITH TIES) t ORDER BY 1, 2
+SELECT * FROM (SELECT id / 4 k, unnest(ARRAY['a', 'b', 'c']) FROM sales ORDER BY k, k FETCH FIRST 2 ROWS WITH TIES) t ORDER BY 1, 2

@@ -59,3 +59,6 @@ SELECT s, regexp_split_to_table(s, '\W+') FROM (VALUES ('Ayşe ÖZTÜRK'), ('öz
 SELECT s, lower(s COLLATE "C"), initcap(s COLLATE "C"), s COLLATE "C" ILIKE '%öztürk%', s ~* 'Ö' COLLATE "C", s COLLATE "C" ~ '^\w+ ' FROM (VALUES ('Ayşe ÖZTÜRK'), ('öztürk ltd'), ('Straße 5'), ('ΟΔΟΣ Αθηνάς'), ('İzmir'), ('Kelvin K'), ('a b'), ('«Łódź»'), ('𐐀𐐨'), ('plain_1')) v (s)
 SELECT s, s COLLATE "C" < 'b', s COLLATE "C" ILIKE '%öz%', s ILIKE '%öz%', lower(s COLLATE "default") FROM (VALUES ('Ayşe ÖZTÜRK'), ('öztürk ltd'), ('Straße 5'), ('ΟΔΟΣ Αθηνάς'), ('İzmir'), ('Kelvin K'), ('a b'), ('«Łódź»'), ('𐐀𐐨'), ('plain_1')) v (s)
 unsupported SELECT lower(t) FROM (SELECT s COLLATE "C" AS t FROM (VALUES ('Ayşe ÖZTÜRK'), ('öztürk ltd'), ('Straße 5'), ('ΟΔΟΣ Αθηνάς'), ('İzmir'), ('Kelvin K'), ('a b'), ('«Łódź»'), ('𐐀𐐨'), ('plain_1')) v (s)) w
+
+-- The digits of every script are parts of words
+SELECT similarity('港区芝１丁目２番', '港区芝９丁目８番'), similarity('شارع ١٢٣', 'شارع ٩٨٧'), 'hello' % 'hallo', 'hello' <-> 'hallo'

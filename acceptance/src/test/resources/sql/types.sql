@@ -105,3 +105,14 @@ unsupported SELECT 1 FROM (SELECT '1'::jsonb AS j) a JOIN (SELECT '1.0'::jsonb A
 unsupported SELECT (1, '1'::jsonb) = (1, '1.0'::jsonb)
 unsupported SELECT mode() WITHIN GROUP (ORDER BY to_jsonb(qty)) FROM sales
 SELECT j::text FROM json_array_elements('[1]') AS j (j)
+
+-- The whole row of a function of one column is that column
+SELECT json_agg(t)::text, json_agg(t.*)::text, jsonb_agg(t)::text FROM unnest(ARRAY['a', 'b']) AS t(tag)
+SELECT json_agg(e.*)::text, json_agg(e)::text FROM generate_series(1, 3) e
+SELECT json_agg(e)::text, json_agg(e.*)::text FROM json_array_elements('[1, {"a": 2}]') e
+SELECT t, to_json(t)::text FROM sales, generate_series(1, 2) t(n) WHERE id = t ORDER BY t
+SELECT (SELECT e FROM json_array_elements_text('["x"]') e) FROM (SELECT 'outer'::text AS e) o
+SELECT json_agg(t)::text FROM unnest(ARRAY['a', 'b']) WITH ORDINALITY AS t(tag, n)
+SELECT json_agg(t)::text FROM (SELECT unnest(ARRAY['a', 'b'])) AS t(tag)
+unsupported WITH RECURSIVE r(k) AS (SELECT '1'::jsonb UNION SELECT '1.0'::jsonb FROM r) SELECT count(*) FROM r
+SELECT time '10:00' + '1 hour', '90 minutes' + time '23:00', time '10:00' - '09:00'

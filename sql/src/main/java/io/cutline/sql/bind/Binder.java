@@ -228,6 +228,21 @@ public final class Binder {
         return randoms++;
     }
 
+    long randomsSoFar() {
+        return randoms;
+    }
+
+    /** Binds something whose calls of {@code random()} are to be those that had these numbers. */
+    Expr countingRandomsFrom(long first, Supplier<Expr> binding) {
+        long next = randoms;
+        randoms = first;
+        try {
+            return binding.get();
+        } finally {
+            randoms = next;
+        }
+    }
+
     <T> T inRecursion(Supplier<T> binding) {
         recursions++;
         try {

@@ -100,7 +100,7 @@ final class CallBinder {
         } else if (call.over() != null || WindowBinder.isWindowFunction(call.name())) {
             return new WindowBinder(binder, scope, operands::bind).function(call);
         } else if (call.name().equals("random") && call.args().isEmpty()) {
-            return new RandomBinder(binder, scope, operands).bind(call);
+            return new RandomBinder(binder, scope).bind(call);
         } else if (call.name().equals("grouping")) {
             return grouping(call);
         }

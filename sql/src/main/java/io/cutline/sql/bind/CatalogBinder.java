@@ -177,7 +177,7 @@ final class CatalogBinder {
                 List<Field> fields = IntStream.range(0, args.size())
                         .mapToObj(i -> new Field(macro.parameters().get(i), args.get(i), ObjectType.NONE))
                         .toList();
-                Scope scope = Scope.OUTERMOST.nest(new Names(fields, Map.of()), name);
+                Scope scope = Scope.OUTERMOST.nest(Names.unnamed(fields), name);
                 expansions.put(use, within(at, () -> new TermBinder(binder, scope).bind(macro.body())));
                 if (binder.workspace().hasSubquery(expansions.get(use)) && !args.contains(expansions.get(use))) {
                     calls.put(expansions.get(use), use);

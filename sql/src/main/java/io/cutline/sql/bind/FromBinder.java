@@ -25,7 +25,6 @@ import io.cutline.sql.parse.Term;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
@@ -81,8 +80,11 @@ final class FromBinder {
                 derived(new QueryBinder(binder).query(derived.query(), derived.lateral() ? lateral : outer));
             case Query.TableFunction function ->
                 function(function, function.call().name(), lateral);
-            case Query.Aliased(Query.TableFunction function, Query.Alias alias) ->
-                aliased(function(function, alias.table(), lateral), alias);
+            case Query.Aliased(Query.TableFunction function, Query.Alias alias) -> {
+                Source rows = function(function, alias.table(), lateral);
+                Names renamed = aliased(rows, alias).names();
+                yield new Source(rows.rows(), rows.names().scalars().isEmpty() ? renamed : renamed.asScalar());
+            }
             case Query.Aliased aliased -> aliased(from(aliased.from(), lateral), aliased.alias());
             case Query.Join join -> join(join, lateral);
         };
@@ -175,14 +177,11 @@ final class FromBinder {
                     results.get(i),
                     terms.objectOf(each.get(i))));
         }
-        if (namesColumn && !name.equals("value") && !function.ordinality()) {
-            // The whole row of a function of one column is that column.
-            fields.add(new Field(name, results.getFirst(), ObjectType.NONE, true));
-        }
         if (function.ordinality()) {
             fields.add(new Field("ordinality", results.getLast(), ObjectType.NONE));
         }
-        return new Source(rows, Names.table(name, fields));
+        Names names = Names.table(name, fields);
+        return new Source(rows, fields.size() == 1 ? names.asScalar() : names);
     }
 
     /** An array whose places are asked for is unnested as its whole slice, which fails if they mean nothing. */
@@ -205,7 +204,7 @@ final class FromBinder {
     }
 
     private static Source sourceOf(Output finished) {
-        return new Source(finished.rows(), new Names(QueryBinder.fields(finished), Map.of()));
+        return new Source(finished.rows(), Names.unnamed(QueryBinder.fields(finished)));
     }
 
     private static Source aliased(Source source, Query.Alias alias) {
@@ -214,11 +213,7 @@ final class FromBinder {
                 .iterator();
         List<Field> all = Lists.map(
                 fields, field -> field.hidden() ? field : new Field(names.next(), field.value(), field.object()));
-        boolean namesTable =
-                Names.shown(all).stream().anyMatch(field -> field.name().equals(alias.table()));
-        List<Field> renamed = Lists.filter(
-                all, field -> !(namesTable && field.hidden() && field.name().equals(alias.table())));
-        return new Source(source.rows(), Names.table(alias.table(), renamed));
+        return new Source(source.rows(), Names.table(alias.table(), all));
     }
 
     private Source join(Query.Join join, Scope lateral) {
@@ -267,7 +262,7 @@ final class FromBinder {
         }
         merged.addAll(Lists.filter(both.fields(), field -> !columns.contains(field.name())));
         Node rows = joined(join.type(), left.rows(), right.rows(), Exprs.and(conditions));
-        return new Source(rows, new Names(merged, both.tables()));
+        return new Source(rows, both.with(merged));
     }
 
     private static Field usingColumn(Source side, String name, int at) {

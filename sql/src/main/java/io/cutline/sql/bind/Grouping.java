@@ -78,13 +78,13 @@ final class Grouping {
     private final Map<List<Expr>, Ref> masks = new LinkedHashMap<>();
     private final Windows windows;
     private final SetCalls sets;
+    private final RandomCalls randoms;
     private List<Set<Expr>> groupingSets = List.of(Set.of());
 
     private final boolean hasKeys;
     private final boolean hasSets;
     private final WrittenCalls writtenCalls = new WrittenCalls();
     private boolean bySet;
-    private boolean hasRandom;
     private int openAggregates;
 
     Grouping(Binder binder, Names names, List<Term> groupBy) {
@@ -94,6 +94,7 @@ final class Grouping {
         this.catalog = binder.catalog();
         this.windows = new Windows(workspace);
         this.sets = new SetCalls(workspace);
+        this.randoms = new RandomCalls(binder, names);
         this.names = names;
         this.rowVariables = names.variables();
     }
@@ -135,11 +136,6 @@ final class Grouping {
         return hasSets;
     }
 
-    /** An aggregate that is yet to be bound is not known. */
-    boolean isKnownToGroup() {
-        return hasKeys || !measures.isEmpty();
-    }
-
     Expr inAggregate(Supplier<Expr> binding) {
         openAggregates++;
         try {
@@ -153,12 +149,8 @@ final class Grouping {
         return openAggregates > 0;
     }
 
-    void noteRandom() {
-        hasRandom = true;
-    }
-
-    boolean hasRandom() {
-        return hasRandom;
+    RandomCalls randoms() {
+        return randoms;
     }
 
     WrittenCalls written() {
@@ -211,7 +203,8 @@ final class Grouping {
             throw ErrorCode.GROUPING_ERROR.error(
                     "arguments to GROUPING must be grouping expressions of the associated query level");
         }
-        Optional<Node.Expand> expanded = sets.run(rows, written, call -> {
+        Node input = randoms.forKeys(rows, written);
+        Optional<Node.Expand> expanded = sets.run(input, written, call -> {
             if (readsAggregate(List.of(call))) {
                 throw ErrorCode.GROUPING_ERROR.error("aggregate functions are not allowed in GROUP BY");
             }
@@ -228,7 +221,7 @@ final class Grouping {
         }
         expanded.ifPresent(expand -> rowVariables.or(Terms.variables(expand.results())));
         written.forEach(this::groupBy);
-        return expanded.isPresent() ? expanded.get() : rows;
+        return expanded.isPresent() ? expanded.get() : input;
     }
 
     /** A plain column keeps its variable, so that subqueries over the groups can read it. */

@@ -62,8 +62,14 @@ record JsonBinder(Binder binder, Typing typing, Scope scope) {
             throw ErrorCode.UNDEFINED_FUNCTION.error("function ", call.name(), " takes one argument");
         }
         Term written = call.args().getFirst();
-        boolean isRow = isRow(written);
-        Expr value = isRow ? row(written) : typing.resolved(terms.apply(written));
+        Optional<Names.Field> scalar =
+                isRow(written) ? scope.scalar(String.join(".", nameOf(written))) : Optional.empty();
+        boolean isRow = isRow(written) && scalar.isEmpty();
+        Expr value = isRow
+                ? row(written)
+                : scalar.filter(_ -> written instanceof Term.Star)
+                        .map(column -> shown(column, written.at()))
+                        .orElseGet(() -> typing.resolved(terms.apply(written)));
         boolean isWritten = value.type().isJson() || value.type().isArray();
         if (isWritten && call.distinct()) {
             throw ErrorCode.UNSUPPORTED.error(call.name(), " of distinct rows, arrays or JSON is not supported");
@@ -124,17 +130,15 @@ record JsonBinder(Binder binder, Typing typing, Scope scope) {
     /** Among several tables, one's row may have been made up by an outer join, and nothing would tell. */
     private Expr row(Term table) {
         Map<String, List<Names.Field>> tables = scope.names().tables();
-        List<String> name = switch (table) {
-            case Term.Name bare -> bare.parts();
-            case Term.Star star -> star.table();
-            default -> List.of();
-        };
-        if (name.size() != 1 || !tables.keySet().equals(Set.copyOf(name))) {
+        List<String> name = nameOf(table);
+        if (name.size() != 1
+                || !tables.keySet().equals(Set.copyOf(name))
+                || scope.names().hasUnnamed()
+                || !scope.names().scalars().isEmpty()) {
             throw ErrorCode.UNSUPPORTED.error("row_to_json of anything but the only table of FROM is not supported");
         }
-        List<Names.Field> members = Lists.map(
-                Names.shown(tables.get(name.getFirst())),
-                field -> field.with(binder.catalog().shown(field.object(), binder.name(field.value()), table.at())));
+        List<Names.Field> members =
+                Lists.map(Names.shown(tables.get(name.getFirst())), field -> field.with(shown(field, table.at())));
         return enclosed(
                 "{",
                 Lists.map(
@@ -143,6 +147,18 @@ record JsonBinder(Binder binder, Typing typing, Scope scope) {
                                 textOf(Typing.string(member.name())), Typing.string(":"), orNull(member.value()))),
                 ",",
                 "}");
+    }
+
+    private static List<String> nameOf(Term table) {
+        return switch (table) {
+            case Term.Name bare -> bare.parts();
+            case Term.Star star -> star.table();
+            default -> List.of();
+        };
+    }
+
+    private Expr shown(Names.Field column, int at) {
+        return binder.catalog().shown(column.object(), binder.name(column.value()), at);
     }
 
     private Expr enclosed(String open, List<List<Expr>> items, String comma, String close) {

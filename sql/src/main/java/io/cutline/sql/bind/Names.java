@@ -1,5 +1,7 @@
 package io.cutline.sql.bind;
 
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.expr.Expr;
 import io.cutline.plan.algebra.Lists;
@@ -11,15 +13,18 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * The names that some items of FROM bring into sight.
  *
  * @param fields what a bare name may mean, in the order of {@code *}
  * @param tables what each table's name qualifies
+ * @param scalars those tables that are functions of one column. Such a table's whole row is that column
+ * @param hasUnnamed whether one of the items is no table, since it has no name
  */
-record Names(List<Field> fields, Map<String, List<Field>> tables) {
-    static final Names NONE = new Names(List.of(), Map.of());
+record Names(List<Field> fields, Map<String, List<Field>> tables, Set<String> scalars, boolean hasUnnamed) {
+    static final Names NONE = new Names(List.of(), Map.of(), Set.of(), false);
 
     /**
      * @param value a variable, or for a column of USING perhaps a cast or a COALESCE of variables
@@ -50,7 +55,21 @@ record Names(List<Field> fields, Map<String, List<Field>> tables) {
     }
 
     static Names table(String name, List<Field> fields) {
-        return new Names(fields, Map.of(name, fields));
+        return new Names(fields, Map.of(name, fields), Set.of(), false);
+    }
+
+    static Names unnamed(List<Field> fields) {
+        return new Names(fields, Map.of(), Set.of(), true);
+    }
+
+    /** For the one table of a function of one column. */
+    Names asScalar() {
+        return new Names(fields, tables, tables.keySet(), hasUnnamed);
+    }
+
+    /** The same tables, with other meanings for bare names. */
+    Names with(List<Field> bare) {
+        return new Names(bare, tables, scalars, hasUnnamed);
     }
 
     Names plus(Names more, int at) {
@@ -64,12 +83,16 @@ record Names(List<Field> fields, Map<String, List<Field>> tables) {
                         "Give one of them an alias.");
             }
         });
-        return new Names(Lists.concat(fields, more.fields), both);
+        return new Names(
+                Lists.concat(fields, more.fields),
+                both,
+                ImmutableSet.copyOf(Sets.union(scalars, more.scalars)),
+                hasUnnamed || more.hasUnnamed);
     }
 
     /** These names as those of a join, whose row may be there without any one of its tables' rows. */
     Names joined() {
-        return new Names(Lists.map(fields, field -> field.markingRow(false)), tables);
+        return with(Lists.map(fields, field -> field.markingRow(false)));
     }
 
     BitSet variables() {

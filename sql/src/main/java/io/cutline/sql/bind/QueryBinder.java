@@ -167,6 +167,9 @@ final class QueryBinder {
             throw SqlException.unsupported(
                     "a recursion that mixes a vector, such as indkey, with other arrays", last.at());
         }
+        if (distinct) {
+            start.columns().forEach(column -> Typing.requireComparable(column.type()));
+        }
         return new Output(
                 workspace.recursion(table.id(), start, computed(step.rows(), typed.getLast()), distinct),
                 seed.names(),

@@ -7,18 +7,17 @@ import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Op;
 import io.cutline.plan.algebra.Lists;
 import io.cutline.sql.bind.Names.Field;
-import io.cutline.sql.parse.Query;
 import io.cutline.sql.parse.SqlException;
 import io.cutline.sql.parse.Term;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Binds {@code random()}. The engine may evaluate an expression twice, or on another replica, so it is a hash: of the run's seed, of which
  * call it is, and of which row it is for. Where rows cannot be told apart it is refused.
  */
-record RandomBinder(Binder binder, Scope scope, TermBinder terms) {
+record RandomBinder(Binder binder, Scope scope) {
     Expr bind(Term.Call call) {
         boolean mayRepeat = scope.outwards()
                         .skip(1)
@@ -28,26 +27,33 @@ record RandomBinder(Binder binder, Scope scope, TermBinder terms) {
             throw SqlException.unsupported(
                     "random() in a subquery of an expression, under LATERAL or in a recursion", call.at());
         }
-        List<Expr> args = new ArrayList<>(
-                List.of(binder.setting(Bound.SEED), new Expr.Literal(Type.BIGINT, binder.countRandom())));
-        if (scope.aggregates() != null) {
-            scope.aggregates().noteRandom();
+        Grouping select = scope.aggregates();
+        if (select != null && !select.isInAggregate()) {
+            return select.randoms().variable(binder.countRandom());
         }
-        Collection<List<Field>> tables = scope.names().tables().values();
-        boolean mayUseWindow = scope.aggregates() != null && !scope.aggregates().isInAggregate();
-        boolean isGrouped = mayUseWindow && scope.aggregates().isKnownToGroup();
-        if (!isGrouped && !tables.isEmpty() && tables.stream().allMatch(RandomBinder::isIndex)) {
-            tables.forEach(table ->
-                    Lists.filter(table, RandomBinder::tellsRow).forEach(field -> args.add(binder.name(field.value()))));
-        } else if (mayUseWindow) {
-            var wholeInput = new Query.Window(null, false, List.of(), List.of(), null, call.at());
-            args.add(terms.bind(
-                    new Term.Call("row_number", List.of(), false, List.of(), false, null, wholeInput, call.at())));
-        } else if (!scope.names().fields().isEmpty() || !tables.isEmpty()) {
-            throw SqlException.unsupported(
-                    "random() in a condition or an aggregate over anything but indices", call.at());
+        List<Expr> row = rowAmong(scope.names(), binder)
+                .orElseThrow(() -> SqlException.unsupported(
+                        "random() in a condition or an aggregate over anything but indices", call.at()));
+        return hash(binder, binder.countRandom(), row);
+    }
+
+    /** @param row what tells the row from all others */
+    static Expr hash(Binder binder, long number, List<Expr> row) {
+        List<Expr> call = List.of(binder.setting(Bound.SEED), new Expr.Literal(Type.BIGINT, number));
+        return new Expr.Call(Op.RANDOM, Type.DOUBLE, Lists.concat(call, row));
+    }
+
+    /** The columns that tell apart the rows of these items of FROM, if they are all indices. */
+    static Optional<List<Expr>> rowAmong(Names names, Binder binder) {
+        Collection<List<Field>> tables = names.tables().values();
+        if (names.hasUnnamed() || !tables.stream().allMatch(RandomBinder::isIndex)) {
+            return Optional.empty();
         }
-        return new Expr.Call(Op.RANDOM, Type.DOUBLE, args);
+        return Optional.of(tables.stream()
+                .flatMap(List::stream)
+                .filter(RandomBinder::tellsRow)
+                .map(field -> binder.name(field.value()))
+                .toList());
     }
 
     private static boolean isIndex(List<Field> table) {

@@ -70,11 +70,23 @@ record Scope(Scope parent, Names names, Map<String, Output> with, String clause,
         if (parts.size() > 1) {
             throw noTable(parts.getFirst(), name.at());
         } else if (table(parts.getFirst()).isPresent()) {
-            throw SqlException.unsupported("a whole row as a value", name.at());
+            return scalar(parts.getFirst())
+                    .orElseThrow(() -> SqlException.unsupported("a whole row as a value", name.at()));
         }
         List<Field> all =
                 outwards().flatMap(scope -> scope.names.fields().stream()).toList();
         throw noColumn('"' + parts.getFirst() + '"', parts.getFirst(), all, name.at());
+    }
+
+    /** The whole row of this table, under the table's name, if it is a function of one column. */
+    Optional<Field> scalar(String table) {
+        return outwards()
+                .map(Scope::names)
+                .filter(level -> level.tables().containsKey(table))
+                .findFirst()
+                .filter(level -> level.scalars().contains(table))
+                .map(level -> level.tables().get(table).getFirst())
+                .map(column -> new Field(table, column.value(), column.object()));
     }
 
     List<Field> expand(Term.Star star) {

@@ -83,6 +83,11 @@ final class SelectBinder {
                 select.groupBy(),
                 key -> groupKey(key, written, scope, terms),
                 Unnester.filter(workspace, from.rows(), where));
+        if (!grouping.randoms().isEmpty()
+                && (grouping.isBySet() || !grouping.sets().calls().isEmpty())) {
+            throw ErrorCode.UNSUPPORTED.error(
+                    "random() beside a set-returning function is not supported: put that in FROM");
+        }
         UnaryOperator<Expr> overRows = value -> value;
         if (grouping.hasAggregates() || !select.groupBy().isEmpty() || select.having() != null) {
             for (int i = 0; i < values.size(); i++) {
@@ -93,13 +98,19 @@ final class SelectBinder {
                     : grouping.conditionOverGroups(having, select.having().at());
             overRows = value -> grouping.overGroups(value, offsets.getFirst());
             // They may read columns that a group's _id determines, which must be known by now.
-            Lists.map(Lists.concat(grouping.windows().inputs(), grouping.sets().calls()), overRows);
-            rows = Unnester.filter(workspace, grouping.aggregate(rows), kept);
-        } else if (orderBy.isEmpty() && !select.distinct() && distinctOn.isEmpty() && binder.isOutermost(query)) {
-            for (Expr key : binder.catalog().columnOrder(from.names())) {
-                orderBy.add(new SortKey(values.size(), false, false));
-                values.add(key);
-                offsets.add(0);
+            List<Expr> inputs = Lists.map(
+                    Lists.concat(grouping.windows().inputs(), grouping.sets().calls()), overRows);
+            List<Expr> read = Lists.concat(Lists.concat(values, inputs), List.of(kept));
+            rows = Unnester.filter(workspace, grouping.randoms().forValues(grouping.aggregate(rows), read, true), kept);
+        } else {
+            rows = grouping.randoms()
+                    .forValues(rows, Lists.concat(values, grouping.windows().inputs()), false);
+            if (orderBy.isEmpty() && !select.distinct() && distinctOn.isEmpty() && binder.isOutermost(query)) {
+                for (Expr key : binder.catalog().columnOrder(from.names())) {
+                    orderBy.add(new SortKey(values.size(), false, false));
+                    values.add(key);
+                    offsets.add(0);
+                }
             }
         }
         rows = grouping.windows().compute(rows, overRows);
@@ -114,10 +125,6 @@ final class SelectBinder {
         }
         Optional<Node.Expand> expanded = grouping.sets().run(rows, values, overRows);
         if (expanded.isPresent()) {
-            if (grouping.hasRandom()) {
-                throw ErrorCode.UNSUPPORTED.error(
-                        "random() beside a set-returning function is not supported: put that in FROM");
-            }
             rows = expanded.get();
             if (!orderBy.isEmpty() && !select.distinct() && distinctOn.isEmpty()) {
                 // What one row gives stays in its order.
@@ -141,8 +148,7 @@ final class SelectBinder {
     Output order(Output finished, Query query) {
         List<Field> fields = QueryBinder.fields(finished);
         fields.forEach(field -> addColumn(field, 0));
-        List<SortKey> orderBy =
-                orderBy(query, new TermBinder(binder, outer.nest(new Names(fields, Map.of()), "ORDER BY")));
+        List<SortKey> orderBy = orderBy(query, new TermBinder(binder, outer.nest(Names.unnamed(fields), "ORDER BY")));
         return sorted(unnested(finished.rows()), orderBy, query);
     }
 
@@ -167,7 +173,9 @@ final class SelectBinder {
                 addColumn(field, star.at());
             }
         } else {
-            Expr value = reader == Reader.CLIENT ? terms.forClient(item.term()) : terms.bind(item.term());
+            Expr value = scope.aggregates()
+                    .randoms()
+                    .column(() -> reader == Reader.CLIENT ? terms.forClient(item.term()) : terms.bind(item.term()));
             String name = item.alias() != null ? item.alias() : terms.label(item.term());
             addColumn(
                     new Field(name, value, terms.objectOf(item.term())),
@@ -197,7 +205,7 @@ final class SelectBinder {
     /** Where a key's value is, which is added if it is not selected. */
     private int position(Term term, String clause, TermBinder terms) {
         int position = selected(term, clause).orElseGet(() -> {
-            Expr value = binder.typing().resolved(terms.bind(term));
+            Expr value = terms.key(term);
             if (!values.contains(value)) {
                 values.add(value);
                 offsets.add(term.at());
@@ -215,7 +223,7 @@ final class SelectBinder {
                 && Names.find(scope.names().fields(), name.parts().getFirst(), name.at())
                         .isPresent();
         Optional<Integer> column = namesInput ? Optional.empty() : selected(term, "GROUP BY");
-        Expr key = column.map(values::get).orElseGet(() -> binder.typing().resolved(terms.bind(term)));
+        Expr key = column.map(values::get).orElseGet(() -> terms.key(term));
         if (scope.aggregates().readsAggregate(List.of(key))) {
             throw new SqlException(
                     ErrorCode.GROUPING_ERROR, "aggregate functions are not allowed in GROUP BY", term.at());
@@ -328,18 +336,23 @@ final class SelectBinder {
         Projection columns = carrying(rows, selected);
         List<SortKey> keys =
                 computed(implied.map(order -> order.keysAmong(values)).orElse(orderBy), columns);
+        List<SortKey> tying = computed(orderBy.subList(0, query.orderBy().size()), columns);
         Node input = columns.over(implied.map(Ordering::rows).orElse(rows));
         return new Output(
                 query.withTies()
-                        ? withTies(input, keys, offset, limit)
+                        ? withTies(input, tying, keys, offset, limit)
                         : new Node.Sort(input, List.of(), keys, offset, limit),
                 names,
                 selected,
                 objects);
     }
 
-    /** The last row that a LIMIT would keep has the highest rank that is kept. */
-    private Node withTies(Node input, List<SortKey> keys, Expr offset, Expr limit) {
+    /**
+     * The last row that a LIMIT would keep has the highest rank that is kept.
+     *
+     * @param tying the first of the keys: those that the query has written
+     */
+    private Node withTies(Node input, List<SortKey> tying, List<SortKey> keys, Expr offset, Expr limit) {
         Typing typing = binder.typing();
         Ref rank = workspace.fresh(Type.BIGINT);
         var all = new WindowCall.Frame(
@@ -350,7 +363,7 @@ final class SelectBinder {
         Node ranked = new Node.Window(
                 input,
                 List.of(),
-                keys,
+                tying,
                 List.of(new WindowCall(WindowCall.Kind.RANK, Type.BIGINT, List.of(), Optional.empty(), all)),
                 List.of(rank));
         Expr zero = Typing.number("0");

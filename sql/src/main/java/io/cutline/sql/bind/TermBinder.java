@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -429,7 +430,10 @@ final class TermBinder {
             Field first = field(left);
             Field second = field(right);
             if ((symbol.equals("%") || symbol.equals("<->"))
-                    && (first.value().type() == Type.TEXT || second.value().type() == Type.TEXT)) {
+                    && (first.value().type() == Type.TEXT
+                            || second.value().type() == Type.TEXT
+                            || (first.value().type() == Type.UNKNOWN
+                                    && second.value().type() == Type.UNKNOWN))) {
                 return bySimilarity(symbol, conversions.converted(first), conversions.converted(second));
             }
             // A pattern is matched against the padding too.
@@ -465,6 +469,14 @@ final class TermBinder {
         boolean isEnd = place instanceof Expr.Literal literal
                 && Long.valueOf(Integer.MAX_VALUE).equals(literal.value());
         return placesOf(array).countsFromZero() && !isEnd ? typing.operator("+", place, Typing.number("1")) : place;
+    }
+
+    /** A value by which rows are ordered or grouped. */
+    Expr key(Term term) {
+        Supplier<Expr> binding = () -> typing.resolved(bind(term));
+        return scope.aggregates() == null
+                ? binding.get()
+                : scope.aggregates().randoms().key(binding);
     }
 
     /** The operators of {@code pg_trgm}. */

@@ -135,11 +135,9 @@ final class WindowBinder {
         List<Integer> partition;
         List<SortKey> order;
         Query.Frame written = window.frame() == null ? UP_TO_PEERS : window.frame();
-        partition = Lists.map(window.partition(), term -> input(typing.resolved(terms.apply(term))));
+        partition = Lists.map(window.partition(), term -> input(key(term)));
         order = Lists.map(
-                window.order(),
-                key -> new SortKey(
-                        input(typing.resolved(terms.apply(key.term()))), key.descending(), key.nullsFirst()));
+                window.order(), key -> new SortKey(input(key(key.term())), key.descending(), key.nullsFirst()));
         Lists.concat(partition, Lists.map(order, SortKey::column))
                 .forEach(key -> Typing.requireComparable(inputs.get(key).type()));
         if (written.unit() == Frame.Unit.GROUPS && order.isEmpty()) {
@@ -153,6 +151,10 @@ final class WindowBinder {
         scope.aggregates().requireRowValues(inputs, ErrorCode.WINDOWING_ERROR, "a window function");
         return windows.add(
                 new Windows.Use(inputs, partition, order, new WindowCall(kind, type, args, aggregate, frame)));
+    }
+
+    private Expr key(Term term) {
+        return scope.aggregates().randoms().key(() -> typing.resolved(terms.apply(term)));
     }
 
     private WindowCall.Bound bound(Frame.Unit unit, Query.Bound bound, List<SortKey> order) {

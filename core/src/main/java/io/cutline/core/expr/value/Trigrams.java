@@ -1,5 +1,6 @@
 package io.cutline.core.expr.value;
 
+import com.ibm.icu.lang.UCharacter;
 import io.cutline.core.cpu.Effort;
 import java.util.Arrays;
 
@@ -21,7 +22,7 @@ public final class Trigrams {
         for (int at = 0; at <= text.length(); ) {
             int character = at < text.length() ? text.codePointAt(at) : ' ';
             at += Character.charCount(character);
-            boolean inWord = Letters.UNICODE.isLetterOrDigit(character);
+            boolean inWord = Letters.UNICODE.isLetterOrDigit(character) || UCharacter.isDigit(character);
             if (inWord || last != TWO_SPACES) {
                 sorted[found] = (last << BITS_PER_CHARACTER | (inWord ? Letters.UNICODE.lower(character) : ' '))
                         & Long.MAX_VALUE;
