@@ -42,6 +42,8 @@ public final class FakeSessions implements Sessions {
     public volatile long parameterBytes;
     public volatile boolean isIdle;
     public volatile boolean maySend = true;
+    public volatile boolean isOutOfTime;
+    public volatile long mostParameterBytes = Long.MAX_VALUE;
     public static final int BATCH_ROWS = 1000;
 
     public final AtomicInteger openSessions = new AtomicInteger();
@@ -89,10 +91,25 @@ public final class FakeSessions implements Sessions {
         private Status status = Status.IDLE;
 
         @Override
+        public Arrival arrive() {
+            return new Arrival() {
+                @Override
+                public void check() {
+                    checkTime();
+                }
+
+                @Override
+                public void countTowards(Prepared statement) {}
+            };
+        }
+
+        @Override
         public RequestLimits asOneRequest(Duration spent) {
             return new RequestLimits() {
                 @Override
-                public void check() {}
+                public void check() {
+                    checkTime();
+                }
 
                 @Override
                 public void beginAnswer() {}
@@ -111,7 +128,16 @@ public final class FakeSessions implements Sessions {
 
         @Override
         public void chargeParameters(long bytes) {
+            if (bytes > mostParameterBytes) {
+                throw ErrorCode.OUT_OF_MEMORY.error("no room");
+            }
             parameterBytes = bytes;
+        }
+
+        private void checkTime() {
+            if (isOutOfTime) {
+                throw ErrorCode.CANCELLED.error("too late");
+            }
         }
 
         @Override

@@ -13,7 +13,12 @@ public interface Prepared {
     /** Empty if the statement gives no rows, as SET does. */
     Optional<List<Column>> columns();
 
-    /** What it keeps beyond what was made of its text, which a session has charged on reading that. */
+    /** What its text takes, with the tokens and the plan that such a text usually makes. */
+    default long textBytes() {
+        return 0;
+    }
+
+    /** What it keeps beyond {@link #textBytes}. */
     default long extraBytes() {
         return 0;
     }

@@ -71,6 +71,18 @@ public interface Session extends AutoCloseable {
     /** Notes what the values take, in all, that the protocol keeps for this session's cursors. More can be refused. */
     void chargeParameters(long bytes);
 
+    /** The clock of one message from the client, for the work on it that no statement watches, such as reading parameters. */
+    interface Arrival {
+        /** Throws once a statement that began with the message would have timed out. */
+        void check();
+
+        /** Has the time since then count towards the timeout of this statement, if it is run at once. */
+        void countTowards(Prepared statement);
+    }
+
+    /** Starts that clock. */
+    Arrival arrive();
+
     /** The limits of a session that serves one request. */
     interface RequestLimits {
         /** Throws if the request has run out of time. For the work between its statements. */

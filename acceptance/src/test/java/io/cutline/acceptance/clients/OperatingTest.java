@@ -62,6 +62,31 @@ class OperatingTest {
     }
 
     @Test
+    void aRolesCutKeyNeverTakesAConnectionBackAndHidesNoNewIndex() throws SQLException {
+        put("/keyed", "{}");
+        put("/keyed/_doc/1?refresh=wait_for", "{'n': 1}");
+        Login kim = member("kim", "keyed", "'rights': {'keyed*': 'read'}, 'limits': {'cut_key': 'board'}");
+        try (Connection connection = cluster.connect(kim);
+                Connection other = cluster.connect(kim)) {
+            rows(connection, "set cutline.cut_window = '15s'");
+            assertThat(rows(connection, "select count(*) from keyed")).containsExactly("1");
+            put("/keyed/_doc/2", "{'n': 2}");
+            rows(connection, "set cutline.freshness = latest");
+            assertThat(rows(connection, "select count(*) from keyed")).containsExactly("2");
+            rows(connection, "reset cutline.freshness");
+            assertThat(rows(connection, "select count(*) from keyed")).containsExactly("2");
+
+            put("/keyed_later", "{}");
+            put("/keyed_later/_doc/1?refresh=wait_for", "{'n': 1}");
+            assertThat(rows(other, "select count(*) from keyed_later")).containsExactly("1");
+        } finally {
+            cluster.send(admin, "DELETE /_security/user/kim", "").require();
+            cluster.send(admin, "DELETE /_security/role/keyed", "").require();
+            List.of("keyed", "keyed_later").forEach(index -> cluster.send(admin, "DELETE /" + index, ""));
+        }
+    }
+
+    @Test
     void aRolesRightsReachItsMembersOpenConnections() throws SQLException {
         Login ann = member("ann", "readers", "'rights': {'sales': 'read'}");
         try (Connection connection = cluster.connect(ann)) {

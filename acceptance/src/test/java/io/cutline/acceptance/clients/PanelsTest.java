@@ -94,6 +94,35 @@ class PanelsTest {
         }
     }
 
+    @Test
+    void eachStatementGoesByTheKeyInItsOwnComment() throws SQLException {
+        create("commented");
+        String read = "SELECT sum(n) FROM commented";
+        try (Connection connection = cluster.connect(0);
+                Statement statement = connection.createStatement()) {
+            statement.execute("SET cutline.freshness = latest; SET cutline.cut_window = '25s'");
+            statement.execute("PREPARE plain AS " + read);
+            statement.execute("/* cutline.cut_key='other' */ PREPARE keyed AS " + read);
+            assertThat(only(connection, "/* cutline.cut_key='own' */ " + read)).isEqualTo(1);
+            rest.put("/commented/_doc/only", "{\"n\": 2}").require();
+
+            assertThat(only(connection, "/* cutline.cut_key='own' */ EXECUTE plain"))
+                    .isEqualTo(1);
+            assertThat(only(connection, "/* cutline.cut_key='own' */ EXECUTE keyed"))
+                    .isEqualTo(1);
+            assertThat(only(connection, "-- cutline.cut_key='own'\n" + read)).isEqualTo(1);
+            statement.execute("/* cutline.cut_key='own' */ BEGIN ISOLATION LEVEL REPEATABLE READ");
+            assertThat(only(connection, read)).isEqualTo(1);
+            statement.execute("COMMIT");
+
+            assertThat(only(connection, "EXECUTE plain")).isEqualTo(2);
+            assertThat(only(connection, "-- SET cutline.cut_key = 'own';\n" + read))
+                    .isEqualTo(2);
+            assertThatThrownBy(() -> only(connection, "/* cutline.cut_key=own */ " + read))
+                    .hasMessageContaining("must be written as");
+        }
+    }
+
     private static long only(Connection connection, String sql) throws SQLException {
         try (Statement statement = connection.createStatement();
                 ResultSet row = statement.executeQuery(sql)) {

@@ -1,6 +1,7 @@
 package io.cutline.server.pg;
 
 import io.cutline.core.ErrorCode;
+import io.cutline.core.cpu.Effort;
 import io.cutline.core.data.Interval;
 import io.cutline.core.data.SqlArray;
 import io.cutline.core.data.Type;
@@ -16,12 +17,13 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 
 /** Reads the values of a Bind message, boxed as {@link Type} describes. */
 final class Parameters {
     private Parameters() {}
 
-    /** @param charge is told beforehand of each array, which takes many times its bytes */
+    /** @param charge see {@link DigitCount#read} */
     static List<Object> read(Message bind, Statement statement, Zone zone, LongConsumer charge) {
         List<PgType> types = statement.wireTypes();
         Formats formats = bind.formats();
@@ -35,16 +37,16 @@ final class Parameters {
         DigitCount digits = new DigitCount();
         for (int i = 0; i < count; i++) {
             int length = bind.int32();
-            charge.accept(DigitCount.bytesToRead(types.get(i).type(), length));
             if (length == -1) {
                 values.add(null);
-            } else if (formats.isBinary(i)) {
-                values.add(digits.add(fitting(types.get(i), binary(types.get(i), bind.bytes(length)))));
-            } else {
-                String text = Message.utf8(bind.bytes(length));
-                values.add(digits.add(
-                        fitting(types.get(i), TextFormat.parse(types.get(i).type(), text, zone))));
+                continue;
             }
+            PgType type = types.get(i);
+            ByteBuffer bytes = bind.bytes(length);
+            Supplier<Object> reading = formats.isBinary(i)
+                    ? () -> binary(type, bytes)
+                    : () -> TextFormat.parse(type.type(), Message.utf8(bytes), zone);
+            values.add(fitting(type, digits.read(type.type(), length, charge, reading)));
         }
         return values;
     }
@@ -76,6 +78,7 @@ final class Parameters {
             DigitCount digits = new DigitCount();
             VectorBuilder elements = new VectorBuilder(type, 8);
             for (int i = 0; i < size; i++) {
+                Effort.step();
                 int length = bytes.getInt();
                 elements.add(
                         length == -1

@@ -2,6 +2,7 @@ package io.cutline.server.pg;
 
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.cpu.Effort;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.ObjectVector;
 import io.cutline.server.net.ClientGone;
@@ -60,6 +61,9 @@ final class PgConnection {
     /** The text in hand, which an error's position points into. */
     private String sql = "";
 
+    /** Of the message in hand. Each of a simple query's statements has its own. */
+    private Session.Arrival arrival;
+
     /** The session sees a cancel only while it is blocked. This catches one that comes between its calls. */
     private volatile boolean cancelled;
 
@@ -112,26 +116,8 @@ final class PgConnection {
 
     private void attempt(char type, Message message) {
         try {
-            if (type != 'E') {
-                completeBind();
-                describeAtLast();
-            }
-            undescribed &= type == 'B' || type == 'D';
-            switch (type) {
-                case 'Q' -> query(message.lastString());
-                case 'P' -> parse(message);
-                case 'B' -> bind(message);
-                case 'D' -> describe(message.character(), message.lastString());
-                case 'E' -> execute(described(message.string()), message.int32());
-                case 'C' -> close(message.character(), message.lastString());
-                case 'H' -> {
-                    out.flush();
-                    state = State.READY;
-                }
-                case 'F' -> throw ErrorCode.UNSUPPORTED.error("the fast-path function call is not supported");
-                // Sync is answered by the caller. The protocol has us ignore what is left of a COPY that was refused.
-                default -> {}
-            }
+            arrival = session.arrive();
+            Effort.under(this::checkpointOfMessage, () -> obey(type, message));
         } catch (ClientGone gone) {
             throw gone;
         } catch (RuntimeException | StackOverflowError e) {
@@ -142,6 +128,29 @@ final class PgConnection {
             undescribed = false;
             fail(CutlineException.of(e));
             state = isSimple(type) ? State.BUSY : State.SKIPPING;
+        }
+    }
+
+    private void obey(char type, Message message) {
+        if (type != 'E') {
+            completeBind();
+            describeAtLast();
+        }
+        undescribed &= type == 'B' || type == 'D';
+        switch (type) {
+            case 'Q' -> query(message.lastString());
+            case 'P' -> parse(message);
+            case 'B' -> bind(message);
+            case 'D' -> describe(message.character(), message.lastString());
+            case 'E' -> execute(described(message.string()), message.int32());
+            case 'C' -> close(message.character(), message.lastString());
+            case 'H' -> {
+                out.flush();
+                state = State.READY;
+            }
+            case 'F' -> throw ErrorCode.UNSUPPORTED.error("the fast-path function call is not supported");
+            // Sync is answered by the caller. The protocol has us ignore what is left of a COPY that was refused.
+            default -> {}
         }
     }
 
@@ -171,6 +180,7 @@ final class PgConnection {
                 }
             }
             closePortalsIfEnded(before);
+            arrival = session.arrive();
         }
     }
 
@@ -197,6 +207,7 @@ final class PgConnection {
         sql = statement.sql();
         List<Object> values =
                 portals.charging(charge -> Parameters.read(message, statement, session.timeZone(), charge));
+        arrival.countTowards(statement.prepared());
         Formats formats = message.formats();
         message.requireEnd();
         columnsOf(statement).ifPresent(columns -> formats.requireFor(columns.size(), "result columns"));
@@ -418,6 +429,14 @@ final class PgConnection {
         if (transactionEnded) {
             told.endTransaction();
         }
+    }
+
+    /** Stops whatever work on a message is under no statement's checkpoint. Other connections need this thread's carrier. */
+    @SuppressWarnings("ThreadPriorityCheck")
+    private void checkpointOfMessage() {
+        checkpoint();
+        arrival.check();
+        Thread.yield();
     }
 
     private void checkpoint() {

@@ -46,6 +46,11 @@ record Statement(Prepared prepared, String sql, List<Optional<PgType>> declared,
     }
 
     @Override
+    public long textBytes() {
+        return prepared.textBytes();
+    }
+
+    @Override
     public long extraBytes() {
         return prepared.extraBytes() + (long) BYTES_PER_PARAMETER * wireTypes.size();
     }

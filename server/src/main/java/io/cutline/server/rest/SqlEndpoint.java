@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.cpu.Effort;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.value.DigitCount;
 import io.cutline.core.expr.value.TextFormat;
@@ -28,7 +29,6 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /** {@code POST /_sql}. It takes one statement, or several queries that read one cut. */
 public final class SqlEndpoint {
@@ -179,6 +179,10 @@ public final class SqlEndpoint {
     }
 
     private static Session.Call prepare(RequestSession own, JsonNode query, DigitCount digits) {
+        return Effort.under(own::checkpoint, () -> read(own, query, digits));
+    }
+
+    private static Session.Call read(RequestSession own, JsonNode query, DigitCount digits) {
         Session session = own.session();
         List<JsonNode> params = query.path("params").valueStream().toList();
         Prepared statement;
@@ -194,17 +198,19 @@ public final class SqlEndpoint {
             throw ErrorCode.BAD_REQUEST.error(
                     "the query takes ", types.size(), " parameters, but ", params.size(), " were given");
         }
-        own.charge(IntStream.range(0, params.size())
-                .filter(i -> types.get(i).isArray())
-                .mapToLong(i ->
-                        DigitCount.bytesToRead(types.get(i), text(params.get(i)).length()))
-                .sum());
-        List<Object> values = IntStream.range(0, params.size())
-                .mapToObj(i -> params.get(i).isNull()
-                        ? null
-                        : TextFormat.parse(types.get(i), text(params.get(i)), session.timeZone()))
-                .map(digits::add)
-                .toList();
+        List<Object> values = new ArrayList<>();
+        for (int i = 0; i < params.size(); i++) {
+            Type type = types.get(i);
+            String text = params.get(i).isNull() ? null : text(params.get(i));
+            values.add(
+                    text == null
+                            ? null
+                            : digits.read(
+                                    type,
+                                    text.length(),
+                                    own::charge,
+                                    () -> TextFormat.parse(type, text, session.timeZone())));
+        }
         return new Session.Call(statement, values);
     }
 

@@ -267,6 +267,13 @@ class HttpProtocolTest {
     }
 
     @Test
+    void parametersAreReadUnderTheTimeout() throws IOException {
+        sessions.isOutOfTime = true;
+        post("/_sql", "{\"query\": \"echo\", \"params\": [" + "1,".repeat(1000) + "1]}");
+        assertThat(reply()).contains("too late");
+    }
+
+    @Test
     void aClientThatDoesNotReadIsDroppedOnceItsSessionSaysSo() throws IOException {
         post("/_sql", "{\"query\": \"rows 1000000000\"}");
         await().atMost(Duration.ofMinutes(1)).until(() -> sessions.isIdle);

@@ -198,6 +198,27 @@ class PgProtocolTest {
         assertThat(sessions.preparations).hasValue(2);
     }
 
+    private String bindJsonb(String value) throws IOException {
+        byte[] bytes = value.getBytes(StandardCharsets.UTF_8);
+        return client.send('P', "", "echo", (short) 1, 3802)
+                .send('B', "", "", (short) 0, (short) 1, bytes.length, bytes, (short) 0)
+                .sync();
+    }
+
+    @Test
+    void parametersAreReadUnderTheTimeoutAndCharged() throws IOException {
+        String many = "[" + "1,".repeat(50_000) + "1]";
+        assertThat(bindJsonb(many)).isEqualTo("1 2 Z(I)");
+
+        sessions.isOutOfTime = true;
+        assertThat(bindJsonb(many)).isEqualTo("1 E(ERROR,57014) Z(I)");
+
+        sessions.isOutOfTime = false;
+        sessions.mostParameterBytes = 1 << 20;
+        assertThat(bindJsonb(many)).isEqualTo("1 E(ERROR,53200) Z(I)");
+        assertThat(sessions.parameterBytes).isZero();
+    }
+
     @Test
     void theValuesOfACursorAreChargedUntilItIsClosed() throws IOException {
         client.query("BEGIN");

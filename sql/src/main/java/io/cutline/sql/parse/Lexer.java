@@ -1,7 +1,9 @@
 package io.cutline.sql.parse;
 
 import io.cutline.core.ErrorCode;
+import io.cutline.core.cpu.Effort;
 import io.cutline.core.memory.MemoryAccount;
+import io.cutline.plan.algebra.Lists;
 import io.cutline.sql.parse.Token.Kind;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,69 +16,75 @@ public final class Lexer {
     private static final String OPERATOR_CHARS = "+-*/<>=~!@#%^&|`?";
     private static final int MAX_OPERATOR_LENGTH = 63;
     private static final String CUT_KEY = "cutline.cut_key";
-    private static final Pattern KEY_IN_COMMENT = Pattern.compile("cutline\\.cut_key\\s*+=\\s*+'([^']*+)'");
+
+    /** The first group shows a SET that has been commented out. The second is the key, if that is well formed. */
+    private static final Pattern KEY_IN_COMMENT =
+            Pattern.compile("(?i)(\\bset\\s++(?:(?:local|session)\\s++)?)?cutline\\.cut_key\\s*+=\\s*+(?:'([^']*+)')?");
+
     private static final int MAX_TOKENS = 2_000_000;
     private static final int TOKENS_PER_CHARGE = 64;
 
     /** So that a session can still end its transaction or free a statement on a node that has no memory left. */
     private static final int MOST_FREE_CHARACTERS = 1024;
 
-    /** Two in the text, and two in its tokens. */
-    private static final long BYTES_PER_CHARACTER = 4;
-
-    /** The token, and its share of the syntax tree and the plan. */
-    private static final long BYTES_PER_TOKEN = 200;
-
     private final String text;
+    private final boolean readsKeys;
     private int at;
+
+    /** That of the statement which is being read. */
     private Optional<String> cutKey = Optional.empty();
 
-    private Lexer(String text) {
+    private Lexer(String text, boolean readsKeys) {
         this.text = text;
+        this.readsKeys = readsKeys;
     }
 
-    /** The statements that are not empty, each closed by an END token. */
+    /** The statements that are not empty, each closed by an END token. Their comments mean nothing. */
     public static List<List<Token>> statements(String text) {
         return statements(text, _ -> {});
     }
 
     /** @param memory is charged for all but a very short text, for its tokens as they are read, and for all that will be made of them */
     public static List<List<Token>> statements(String text, MemoryAccount memory) {
+        return Lists.map(new Lexer(text, false).all(memory), StatementText::tokens);
+    }
+
+    /** As {@link #statements}, for what a client has sent. What follows the last statement counts as a part of it. */
+    public static List<StatementText> read(String text, MemoryAccount memory) {
+        return new Lexer(text, text.contains(CUT_KEY)).all(memory);
+    }
+
+    private List<StatementText> all(MemoryAccount memory) {
         if (text.length() > MOST_FREE_CHARACTERS) {
-            memory.add(BYTES_PER_CHARACTER * text.length());
+            memory.add(StatementText.BYTES_PER_CHARACTER * text.length());
         }
-        Lexer lexer = new Lexer(text);
-        List<List<Token>> statements = new ArrayList<>();
+        List<StatementText> statements = new ArrayList<>();
         List<Token> current = new ArrayList<>();
+        int start = 0;
         for (int count = 0; count < MAX_TOKENS; count++) {
             if ((count + 1) % TOKENS_PER_CHARGE == 0) {
-                memory.add(TOKENS_PER_CHARGE * BYTES_PER_TOKEN);
+                memory.add(TOKENS_PER_CHARGE * StatementText.BYTES_PER_TOKEN);
             }
-            Token token = lexer.next();
+            Effort.step();
+            Token token = next();
             if (token.kind() != Kind.END && !token.is(";")) {
                 current.add(token);
             } else if (!current.isEmpty()) {
                 current.add(new Token(Kind.END, token.text(), token.at()));
-                statements.add(current);
+                statements.add(new StatementText(current, at - start, cutKey));
                 current = new ArrayList<>();
+                cutKey = Optional.empty();
+                start = at;
             }
             if (token.kind() == Kind.END) {
+                if (start < at && !statements.isEmpty()) {
+                    StatementText last = statements.removeLast().orKey(cutKey);
+                    statements.add(new StatementText(last.tokens(), last.length() + at - start, last.cutKey()));
+                }
                 return statements;
             }
         }
         throw ErrorCode.TOO_COMPLEX.error("the query has more than ", MAX_TOKENS, " tokens");
-    }
-
-    /** The first cut key that a comment names. The text must have been read as {@link #statements}. */
-    public static Optional<String> cutKeyIn(String text) {
-        if (!text.contains(CUT_KEY)) {
-            return Optional.empty();
-        }
-        Lexer lexer = new Lexer(text);
-        while (lexer.cutKey.isEmpty() && lexer.at < text.length()) {
-            lexer.next();
-        }
-        return lexer.cutKey;
     }
 
     private Token next() {
@@ -110,9 +118,11 @@ public final class Lexer {
             if (" \t\n\r\f".indexOf(text.charAt(at)) >= 0) {
                 at++;
             } else if (text.startsWith("--", at)) {
+                int start = at;
                 while (at < text.length() && charAt(at) != '\n' && charAt(at) != '\r') {
                     at++;
                 }
+                readKeyInComment(start);
             } else if (text.startsWith("/*", at)) {
                 skipComment();
             } else {
@@ -132,9 +142,18 @@ public final class Lexer {
             depth += change;
             at += change == 0 ? 1 : 2;
         } while (depth > 0);
-        Matcher key = KEY_IN_COMMENT.matcher(text).region(start, at);
-        if (cutKey.isEmpty() && key.find()) {
-            cutKey = Optional.of(key.group(1));
+        readKeyInComment(start);
+    }
+
+    private void readKeyInComment(int start) {
+        if (!readsKeys) {
+            return;
+        }
+        for (Matcher key = KEY_IN_COMMENT.matcher(text).region(start, at); cutKey.isEmpty() && key.find(); ) {
+            if (key.group(1) == null && key.group(2) == null) {
+                throw error("a cut key in a comment must be written as cutline.cut_key='key'", key.start());
+            }
+            cutKey = key.group(1) == null ? Optional.of(key.group(2)) : Optional.empty();
         }
     }
 

@@ -8,6 +8,7 @@ import io.cutline.sql.bind.Effect;
 import io.cutline.sql.parse.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
@@ -17,6 +18,7 @@ final class Effects implements UnaryOperator<Batch> {
     private final SqlService.Host host;
     private final Settings settings;
     private final Transaction transaction;
+    private final Optional<String> cutKey;
     private final CancellationToken watch;
 
     /** Asked for once, however many sessions are cancelled. */
@@ -27,11 +29,13 @@ final class Effects implements UnaryOperator<Batch> {
             SqlService.Host host,
             Settings settings,
             Transaction transaction,
+            Optional<String> cutKey,
             CancellationToken watch) {
         this.effects = effects;
         this.host = host;
         this.settings = settings;
         this.transaction = transaction;
+        this.cutKey = cutKey;
         this.watch = watch;
     }
 
@@ -51,7 +55,8 @@ final class Effects implements UnaryOperator<Batch> {
                     switch (effect) {
                         case Effect.ExportCut _ ->
                             Vector.of(
-                                    Type.TEXT, Lists.map(arguments, _ -> Long.toString(transaction.exportCut(watch))));
+                                    Type.TEXT,
+                                    Lists.map(arguments, _ -> Long.toString(transaction.exportCut(cutKey, watch))));
                         case Effect.Cancel cancel ->
                             Vector.of(
                                     Type.BOOLEAN,

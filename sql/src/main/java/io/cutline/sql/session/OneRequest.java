@@ -1,8 +1,6 @@
 package io.cutline.sql.session;
 
 import io.cutline.core.CutlineException;
-import io.cutline.core.ErrorCode;
-import io.cutline.core.access.Limit;
 import io.cutline.exec.IdleHolder;
 import io.cutline.sql.Session;
 import java.time.Duration;
@@ -14,9 +12,8 @@ final class OneRequest implements Session.RequestLimits, IdleHolder, AutoCloseab
     private static final Duration GRACE = Duration.ofSeconds(2);
 
     private final SqlService.Host host;
-    private final Settings settings;
     private final SessionMemory memory;
-    private final long startNanos;
+    private final TimeLimit time;
     private Runnable uncount = () -> {};
     private volatile boolean evicted;
 
@@ -25,32 +22,18 @@ final class OneRequest implements Session.RequestLimits, IdleHolder, AutoCloseab
 
     OneRequest(SqlService.Host host, Settings settings, SessionMemory memory, Duration spent) {
         this.host = host;
-        this.settings = settings;
         this.memory = memory;
-        startNanos = host.scheduler().nanoTime() - spent.toNanos();
+        time = new TimeLimit(host, settings, spent);
     }
 
     /** From any thread. */
     Duration age() {
-        return Duration.ofNanos(host.scheduler().nanoTime() - startNanos);
-    }
-
-    private Optional<String> passedLimit() {
-        Duration age = age();
-        Duration own = settings.duration(Setting.STATEMENT_TIMEOUT);
-        return host.caller()
-                .limit(Limit.Resource.STATEMENT_TIMEOUT)
-                .filter(byRole -> age.toMillis() >= byRole.value())
-                .map(Limit::describe)
-                .or(() -> Optional.of(CancellationToken.STATEMENT_TIMEOUT)
-                        .filter(_ -> !own.isZero() && age.compareTo(own) >= 0));
+        return time.age();
     }
 
     @Override
     public void check() {
-        passedLimit().ifPresent(limit -> {
-            throw ErrorCode.CANCELLED.error("canceling statement due to ", limit);
-        });
+        time.check();
     }
 
     @Override
@@ -66,7 +49,7 @@ final class OneRequest implements Session.RequestLimits, IdleHolder, AutoCloseab
     @Override
     public boolean maySend() {
         if (lateSince.isEmpty()
-                && (passedLimit().isPresent() || !host.caller().loginHolds().getAsBoolean())) {
+                && (time.passed().isPresent() || !host.caller().loginHolds().getAsBoolean())) {
             lateSince = Optional.of(age());
         }
         return !evicted

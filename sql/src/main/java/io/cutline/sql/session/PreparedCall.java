@@ -6,6 +6,7 @@ import io.cutline.core.data.Type;
 import io.cutline.sql.Prepared;
 import io.cutline.sql.parse.Lexer;
 import io.cutline.sql.parse.Statement;
+import io.cutline.sql.parse.StatementText;
 import io.cutline.sql.parse.Token;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,7 +17,7 @@ import java.util.Optional;
  *
  * @param columns as the statement of that name had them when this was prepared
  */
-record PreparedCall(Statement.Execute call, Optional<List<Column>> columns) implements Prepared {
+record PreparedCall(Statement.Execute call, StatementText text, Optional<List<Column>> columns) implements Prepared {
     /** A query whose one row has the arguments, as these types. */
     List<Token> argumentsAs(List<Type> types) {
         if (types.size() != call.arguments().size()) {
@@ -33,14 +34,19 @@ record PreparedCall(Statement.Execute call, Optional<List<Column>> columns) impl
         return query;
     }
 
-    private static List<Token> tokensOf(String text) {
-        List<Token> tokens = Lexer.statements(text).getFirst();
+    private static List<Token> tokensOf(String sql) {
+        List<Token> tokens = Lexer.statements(sql).getFirst();
         return tokens.subList(0, tokens.size() - 1);
     }
 
     @Override
     public List<Type> parameterTypes() {
         return List.of();
+    }
+
+    @Override
+    public long textBytes() {
+        return text.bytes();
     }
 
     @Override

@@ -4,11 +4,17 @@ import io.cutline.core.data.Column;
 import io.cutline.core.data.Type;
 import io.cutline.sql.Prepared;
 import io.cutline.sql.parse.Statement;
+import io.cutline.sql.parse.StatementText;
 import java.util.List;
 import java.util.Optional;
 
 /** A statement about the session. It may be declared parameters, which it ignores. */
-record PreparedCommand(Statement.Command command, List<Type> parameterTypes) implements Prepared {
+record PreparedCommand(Statement.Command command, StatementText text, List<Type> parameterTypes) implements Prepared {
+    /** One that no client has written. */
+    PreparedCommand(Statement.Command command) {
+        this(command, StatementText.of(List.of()), List.of());
+    }
+
     @Override
     public Optional<List<Column>> columns() {
         return switch (command) {
@@ -24,6 +30,11 @@ record PreparedCommand(Statement.Command command, List<Type> parameterTypes) imp
         return command instanceof Statement.Fetch fetch && !fetch.move()
                 ? Optional.of(fetch.cursor())
                 : Optional.empty();
+    }
+
+    @Override
+    public long textBytes() {
+        return text.bytes();
     }
 
     @Override

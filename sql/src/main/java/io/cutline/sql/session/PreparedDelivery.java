@@ -26,6 +26,11 @@ record PreparedDelivery(Prepared query, UnaryOperator<Result> delivery, boolean 
     }
 
     @Override
+    public long textBytes() {
+        return query.textBytes();
+    }
+
+    @Override
     public long extraBytes() {
         return query.extraBytes();
     }

@@ -11,6 +11,7 @@ import io.cutline.plan.algebra.SubqueryRisk;
 import io.cutline.sql.Prepared;
 import io.cutline.sql.ResultTypeChanged;
 import io.cutline.sql.bind.StatementZones;
+import io.cutline.sql.parse.StatementText;
 import io.cutline.sql.parse.Token;
 import io.cutline.sql.session.Compiler.Planned;
 import java.time.Duration;
@@ -36,12 +37,11 @@ final class PreparedQuery implements Prepared {
     }
 
     private final Compiler compiler;
-    private final List<Token> tokens;
+    private final StatementText text;
     private final boolean described;
     private boolean mayChange;
     private StatementZones zones;
     private Planned planned;
-    private Optional<String> cutKey = Optional.empty();
     private long currentIn = NO_TRANSACTION;
     private long preparedAtNanos;
     private Duration preparedFor = Duration.ZERO;
@@ -50,30 +50,25 @@ final class PreparedQuery implements Prepared {
     /** @param described whether the client may have been told its columns, which then must not change */
     PreparedQuery(
             Compiler compiler,
-            List<Token> tokens,
+            StatementText text,
             List<Type> declared,
             Zone zone,
             boolean described,
             CancellationToken watch) {
         this.compiler = compiler;
-        this.tokens = tokens;
+        this.text = text;
         this.described = described;
         this.zones = new StatementZones(zone);
-        this.planned = compiler.compile(tokens, declared, zones, watch);
+        this.planned = compiler.compile(tokens(), declared, zones, watch);
     }
 
+    /** The key that a comment in its text names. */
     Optional<String> cutKey() {
-        return cutKey;
-    }
-
-    /** With the key that a comment in its text names. */
-    PreparedQuery keyed(Optional<String> key) {
-        cutKey = key;
-        return this;
+        return text.cutKey();
     }
 
     List<Token> tokens() {
-        return tokens;
+        return text.tokens();
     }
 
     Planned planned() {
@@ -93,9 +88,10 @@ final class PreparedQuery implements Prepared {
         currentIn = transaction;
     }
 
+    /** Notes the time that it took to plan it, or to read its parameters. */
     void wasPrepared(long beganNanos, long endedNanos) {
+        preparedFor = takeTimeSpent(beganNanos).plusNanos(endedNanos - beganNanos);
         preparedAtNanos = endedNanos;
-        preparedFor = Duration.ofNanos(endedNanos - beganNanos);
     }
 
     /** The time of its preparation, which belongs to a first run that follows at once and to no other. */
@@ -122,13 +118,13 @@ final class PreparedQuery implements Prepared {
                 || planned.compiled().letters() != Letters.inForce()
                 || (described && planned.compiled().readsCatalog())) {
             StatementZones now = new StatementZones(current, zones.ofLiterals());
-            adopt(compiler.compile(tokens, parameterTypes(), now, watch));
+            adopt(compiler.compile(tokens(), parameterTypes(), now, watch));
             zones = now;
         }
     }
 
     void planAgain(CancellationToken watch) {
-        Planned fresh = compiler.compile(tokens, parameterTypes(), zones, watch);
+        Planned fresh = compiler.compile(tokens(), parameterTypes(), zones, watch);
         if (newFields == NewFields.MAY_BE_IGNORED && breaksItsDescription(fresh)) {
             newFields = NewFields.ARE_IGNORED;
         } else {
@@ -172,6 +168,11 @@ final class PreparedQuery implements Prepared {
     @Override
     public long extraBytes() {
         return planned.compiled().extraBytes();
+    }
+
+    @Override
+    public long textBytes() {
+        return text.bytes();
     }
 
     @Override

@@ -94,8 +94,6 @@ final class Queries implements QueryResult.Owner {
 
     /** Has the transaction, which must be one that holds its cut, take one that will do for all of these. */
     void holdCutFor(List<PreparedQuery> all) {
-        transaction.useCommentedKey(
-                all.stream().flatMap(query -> query.cutKey().stream()).findFirst());
         try (CancellationToken watch = watch()) {
             while (!holdsCutFor(all, watch)) {
                 transaction.dropCut();
@@ -116,8 +114,10 @@ final class Queries implements QueryResult.Owner {
             own.get().forEach(index -> indices.put(index.name(), index));
             leastVersion = Math.max(leastVersion, query.planned().compiled().leastVersion(own.get()));
         }
+        Optional<String> cutKey =
+                all.stream().flatMap(query -> query.cutKey().stream()).findFirst();
         ClockCheck clock = new ClockCheck(host.cuts(), !indices.isEmpty(), watch);
-        try (Snapshot snapshot = transaction.snapshot(List.copyOf(indices.values()), leastVersion, watch)) {
+        try (Snapshot snapshot = transaction.snapshot(List.copyOf(indices.values()), leastVersion, cutKey, watch)) {
             return all.stream().allMatch(query -> fit(query, snapshot, watch).isPresent()) && clock.wasRight(_ -> {});
         }
     }
@@ -131,16 +131,16 @@ final class Queries implements QueryResult.Owner {
     }
 
     /** The result takes over the watch. If this fails, closing that is up to the caller. */
-    Result start(PreparedQuery query, List<Object> values, CancellationToken watch) {
+    Result start(PreparedQuery query, List<Object> values, Optional<String> cutKey, CancellationToken watch) {
         Rights needed = query.planned().compiled().readsCatalog() ? rightsToTheCatalog() : Rights.NONE;
-        transaction.useCommentedKey(query.cutKey());
         query.refresh(transaction.number(), settings.zone(), watch);
         Runnable release = charge(query.extraBytes());
         watch.onClose(_ -> release.run());
         ClockCheck clock =
                 new ClockCheck(host.cuts(), query.planned().compiled().needsLease(), watch);
-        Snapshot snapshot =
-                transaction.isYetToHoldCut() ? vouchedSnapshot(query, clock, watch) : snapshot(query, watch);
+        Snapshot snapshot = transaction.isYetToHoldCut()
+                ? vouchedSnapshot(query, cutKey, clock, watch)
+                : snapshot(query, cutKey, watch);
         Compiled compiled = query.planned().compiled();
         transaction.keepMeaningOf(compiled);
         if (compiled.mode() == Statement.Mode.EXPLAIN) {
@@ -152,11 +152,11 @@ final class Queries implements QueryResult.Owner {
         }
         QueryResult result = new QueryResult(
                 run(query, values, snapshot, watch),
-                newerCut -> startOver(query, values, watch, compiled.columns(), newerCut),
+                newerCut -> startOver(query, values, cutKey, watch, compiled.columns(), newerCut),
                 compiled.subqueryRisk() == SubqueryRisk.ANY_TIME,
                 clock,
                 compiled.columns(),
-                new Effects(compiled.effects(), host, settings, transaction, watch),
+                new Effects(compiled.effects(), host, settings, transaction, cutKey, watch),
                 watch,
                 needed,
                 this);
@@ -173,12 +173,13 @@ final class Queries implements QueryResult.Owner {
     }
 
     /** The transaction cannot trade this cut, or the aliases and views that it holds with it, for newer ones. So the clock is checked first. */
-    private Snapshot vouchedSnapshot(PreparedQuery query, ClockCheck clock, CancellationToken watch) {
+    private Snapshot vouchedSnapshot(
+            PreparedQuery query, Optional<String> cutKey, ClockCheck clock, CancellationToken watch) {
         while (true) {
             Snapshot snapshot = Snapshot.NONE;
             boolean stands = false;
             try {
-                snapshot = snapshot(query, watch);
+                snapshot = snapshot(query, cutKey, watch);
                 stands = clock.wasRight(_ -> {});
             } finally {
                 if (!stands) {
@@ -226,11 +227,16 @@ final class Queries implements QueryResult.Owner {
 
     /** Empty if it needs a newer cut than the transaction is tied to, or if the columns are no longer those that the client was told. */
     private Optional<QueryResult.Run> startOver(
-            PreparedQuery query, List<Object> values, CancellationToken watch, List<Column> columns, boolean newerCut) {
-        if (newerCut && !transaction.passOverCut()) {
+            PreparedQuery query,
+            List<Object> values,
+            Optional<String> cutKey,
+            CancellationToken watch,
+            List<Column> columns,
+            boolean newerCut) {
+        if (newerCut && !transaction.passOverCut(cutKey)) {
             return Optional.empty();
         }
-        Snapshot snapshot = snapshot(query, watch);
+        Snapshot snapshot = snapshot(query, cutKey, watch);
         if (!query.planned().compiled().columns().equals(columns)) {
             snapshot.close();
             return Optional.empty();
@@ -266,17 +272,17 @@ final class Queries implements QueryResult.Owner {
      * Takes a cut, and leaves the query with a plan that fits it. Waiting for a cut can bring news of its indices, and a
      * cut may hold writes to a new field, so the plan is checked afterwards as well.
      */
-    private Snapshot snapshot(PreparedQuery query, CancellationToken watch) {
+    private Snapshot snapshot(PreparedQuery query, Optional<String> cutKey, CancellationToken watch) {
         boolean isFirstOfItsCut = transaction.isYetToHoldCut();
         while (true) {
             Optional<List<IndexInfo>> indices = confirmedIndicesOf(query, watch);
             try {
                 if (indices.isPresent()) {
                     if (indices.get().isEmpty() && query.planned().compiled().needsLease()) {
-                        transaction.holdCutForViews(watch);
+                        transaction.holdCutForViews(cutKey, watch);
                     }
                     Snapshot snapshot = transaction.snapshot(
-                            indices.get(), query.planned().compiled().leastVersion(indices.get()), watch);
+                            indices.get(), query.planned().compiled().leastVersion(indices.get()), cutKey, watch);
                     Optional<List<IndexInfo>> fitted = fit(query, snapshot, watch);
                     if (fitted.isPresent()) {
                         return snapshot.of(fitted.get());

@@ -9,6 +9,7 @@ import io.cutline.plan.algebra.Lists;
 import io.cutline.sql.Accounts;
 import io.cutline.sql.Prepared;
 import io.cutline.sql.ViewStore;
+import io.cutline.sql.parse.StatementText;
 import io.cutline.sql.session.RecentQueries.Sample;
 import io.cutline.sql.session.RecentQueries.Samples;
 import java.time.Duration;
@@ -138,8 +139,8 @@ public final class QueryReplay {
             Settings settings = new Settings(Map.of("statement_timeout", String.valueOf(leftMillis)));
             try (SqlSession session = new SqlSession(host, settings, Accounts.NONE, ViewStore.NONE)) {
                 session.set(Setting.TIME_ZONE.key, sample.timeZone());
-                Prepared query =
-                        session.prepareQuery(sample.tokens(), Lists.map(sample.parameters(), Expr.Literal::type));
+                Prepared query = session.prepareQuery(
+                        StatementText.of(sample.tokens()), Lists.map(sample.parameters(), Expr.Literal::type));
                 // One batch is enough, however long the answer.
                 session.execute(query, Lists.map(sample.parameters(), Expr.Literal::value))
                         .next();

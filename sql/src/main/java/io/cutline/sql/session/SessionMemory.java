@@ -5,8 +5,9 @@ import io.cutline.core.data.ObjectVector;
 import io.cutline.core.memory.Memory;
 import io.cutline.core.settings.NodeSetting;
 import io.cutline.exec.Engine;
+import io.cutline.sql.Prepared;
 import io.cutline.sql.parse.Lexer;
-import io.cutline.sql.parse.Token;
+import io.cutline.sql.parse.StatementText;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,13 +16,13 @@ import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
 /**
- * The query memory that a session holds outside the engine, and the session's limit. A long statement is charged from when it
- * is read until it has run, or has neither a name nor a cursor. Short named ones, the parameters of cursors and the settings are
+ * The query memory that a session holds outside the engine, and the session's limit. A long text is charged from when it
+ * is read until it has run. A statement is charged by its own size for as long as it has a name or a cursor. Short named ones, the parameters of cursors and the settings are
  * charged together.
  */
 final class SessionMemory implements AutoCloseable {
-    /** An estimate for a short statement, with its tokens and its plan. */
-    private static final int BYTES_PER_CHARACTER = 32;
+    /** A statement whose text takes more than this is long. */
+    private static final long MOST_SHORT_BYTES = 16 << 10;
 
     /** What a connection may keep uncharged, so that one can still be opened and set up on a node that has no memory left. */
     private static final long FREE_BYTES = 4 << 10;
@@ -64,10 +65,8 @@ final class SessionMemory implements AutoCloseable {
     private long parameterBytes;
     private long settingBytes;
 
-    /** Null unless the last text was long, and has not been given a name. */
-    private Memory last;
-
-    private int lastLength;
+    /** Null unless a long text is being read or run. */
+    private Memory inHand;
 
     /** @param cursorBytes what the session's open queries hold in the engine */
     SessionMemory(Engine engine, long limitBytes, LongSupplier cursorBytes, KeptByUsers.Share share) {
@@ -78,13 +77,12 @@ final class SessionMemory implements AutoCloseable {
         rest = engine.newAccount();
     }
 
-    /** The text before it is done with, unless it has been given a name. */
-    List<List<Token>> read(String text) {
-        releaseLast();
-        lastLength = text.length();
-        return Lexer.statements(text, bytes -> {
-            last = last == null ? engine.newAccount() : last;
-            last.add(bytes);
+    /** The text before it is done with. */
+    List<StatementText> read(String text) {
+        releaseText();
+        return Lexer.read(text, bytes -> {
+            inHand = inHand == null ? engine.newAccount() : inHand;
+            inHand.add(bytes);
         });
     }
 
@@ -125,30 +123,33 @@ final class SessionMemory implements AutoCloseable {
         cover(moreBytes);
     }
 
-    void releaseLast() {
-        if (last != null) {
-            last.close();
-            last = null;
+    /** For when nothing more of the text that was last read will run, except under a name. */
+    void releaseText() {
+        if (inHand != null) {
+            inHand.close();
+            inHand = null;
         }
     }
 
-    /**
-     * If it throws, the name keeps what it had.
-     *
-     * @param moreBytes what is kept with the statement that its text does not account for
-     */
-    void nameLast(String name, long moreBytes) {
+    /** If it throws, the name keeps what it had. */
+    void keep(String name, Prepared statement) {
+        long textBytes = statement.textBytes();
+        long longText = textBytes > MOST_SHORT_BYTES ? textBytes : 0;
+        long smallBytes =
+                (name.isEmpty() ? 0 : textBytes - longText) + ObjectVector.widthOf(name) + statement.extraBytes();
         if (!name.isEmpty()) {
             requireRoom();
+            share.requireLasting(longBytes + restBytes() + smallBytes + longText);
         }
-        long shortText = name.isEmpty() || last != null ? 0 : (long) BYTES_PER_CHARACTER * lastLength;
-        long smallBytes = shortText + ObjectVector.widthOf(name) + moreBytes;
-        if (!name.isEmpty()) {
-            share.requireLasting(longBytes + restBytes() + smallBytes + (last == null ? 0 : last.used()));
+        Memory account = longText == 0 ? null : engine.newAccount();
+        try {
+            Optional.ofNullable(account).ifPresent(own -> own.add(longText));
+            cover(smallBytes);
+        } catch (RuntimeException e) {
+            Optional.ofNullable(account).ifPresent(Memory::close);
+            throw e;
         }
-        cover(smallBytes);
-        Kept before = named.put(name, new Kept(last, smallBytes));
-        last = null;
+        Kept before = named.put(name, new Kept(account, smallBytes));
         Optional.ofNullable(before).ifPresent(Kept::release);
         share.set(longBytes + rest.used());
     }
@@ -188,7 +189,7 @@ final class SessionMemory implements AutoCloseable {
 
     @Override
     public void close() {
-        releaseLast();
+        releaseText();
         release(_ -> true);
         assert longBytes == 0 && shortBytes == 0;
         rest.close();

@@ -8,7 +8,6 @@ import io.cutline.core.access.Caller;
 import io.cutline.core.access.Limit;
 import io.cutline.core.access.Right;
 import io.cutline.core.access.Rights;
-import io.cutline.core.data.ObjectVector;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.value.Zone;
 import io.cutline.core.settings.NodeSetting;
@@ -22,9 +21,9 @@ import io.cutline.sql.Result;
 import io.cutline.sql.Session;
 import io.cutline.sql.ViewStore;
 import io.cutline.sql.parse.Declared;
-import io.cutline.sql.parse.Lexer;
 import io.cutline.sql.parse.Parser;
 import io.cutline.sql.parse.Statement;
+import io.cutline.sql.parse.StatementText;
 import io.cutline.sql.parse.Token;
 import java.time.Duration;
 import java.util.HashMap;
@@ -32,6 +31,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Function;
@@ -42,6 +42,8 @@ final class SqlSession implements Session {
     private static final int MAX_NAMED_STATEMENTS = 10_000;
 
     private static final int MOST_SIDE_BY_SIDE = 8;
+
+    private static final Set<String> KEEPING_THEIR_KEY = Set.of("prepare", "begin", "start");
 
     private final SqlService.Host host;
     private final Compiler compiler;
@@ -60,9 +62,6 @@ final class SqlSession implements Session {
     private Optional<OneRequest> request = Optional.empty();
     private Runnable disconnect = () -> {};
 
-    /** That of the text that was last read. */
-    private Optional<String> cutKey = Optional.empty();
-
     SqlSession(SqlService.Host host, Settings settings, Accounts accounts, ViewStore viewStore) {
         this.viewStore = viewStore;
         this.accounts = accounts;
@@ -80,31 +79,33 @@ final class SqlSession implements Session {
 
     @Override
     public Iterator<Result> run(String text) {
-        List<List<Token>> statements = guarded(() -> {
-            List<List<Token>> all = memory.read(text);
+        List<StatementText> statements = guarded(() -> {
+            List<StatementText> all = memory.read(text);
             if (all.size() > 1) {
                 // A syntax error anywhere keeps them all from running.
                 parse(all, text);
             }
             return all;
         });
-        cutKey = Lexer.cutKeyIn(text);
-        Iterator<List<Token>> each = statements.iterator();
+        Optional<String> firstKey = statements.stream()
+                .flatMap(statement -> statement.cutKey().stream())
+                .findFirst();
+        Iterator<StatementText> each = statements.iterator();
         return new Iterator<>() {
             @Override
             public boolean hasNext() {
                 if (!each.hasNext()) {
-                    memory.releaseLast();
+                    memory.releaseText();
                 }
                 return each.hasNext();
             }
 
             @Override
             public Result next() {
-                List<Token> tokens = each.next();
+                StatementText statement = each.next();
                 amongSeveral = statements.size() > 1;
                 try {
-                    return guarded(() -> run(tokens, text));
+                    return guarded(() -> run(outlastsItsText(statement) ? statement : statement.orKey(firstKey), text));
                 } finally {
                     amongSeveral = false;
                 }
@@ -112,12 +113,19 @@ final class SqlSession implements Session {
         };
     }
 
-    private Result run(List<Token> tokens, String text) {
-        if (!Parser.startsQuery(tokens)) {
-            return execute(prepareOther(tokens, text, List.of()), List.of());
+    /** Such a statement would keep another's cut key for those that come in later texts. */
+    private static boolean outlastsItsText(StatementText statement) {
+        return statement.tokens().getFirst().isIn(KEEPING_THEIR_KEY);
+    }
+
+    private Result run(StatementText statement, String text) {
+        if (!Parser.startsQuery(statement.tokens())) {
+            return execute(prepareOther(statement, text, List.of()), List.of());
         }
         return started(
-                tokens, Duration.ZERO, watch -> queries.start(plan(tokens, List.of(), false, watch), List.of(), watch));
+                statement.tokens(),
+                Duration.ZERO,
+                watch -> queries.start(plan(statement, List.of(), false, watch), List.of(), statement.cutKey(), watch));
     }
 
     @Override
@@ -136,14 +144,17 @@ final class SqlSession implements Session {
 
     private Prepared prepare(String text, List<Type> declared, List<Declared> named, boolean described) {
         return guarded(() -> {
-            List<List<Token>> statements = Lists.map(memory.read(text), tokens -> declaring(tokens, named));
-            cutKey = Lexer.cutKeyIn(text);
+            List<StatementText> statements =
+                    Lists.map(memory.read(text), statement -> statement.query(declaring(statement.tokens(), named)));
             List<Type> types = Lists.map(declared, type -> type == null ? Type.UNKNOWN : type);
             if (statements.size() > 1) {
                 throw ErrorCode.SYNTAX_ERROR.error("cannot insert multiple commands into a prepared statement");
             } else if (statements.isEmpty()) {
-                return new PreparedCommand(new Statement.Empty(), List.of());
-            } else if (!Parser.startsQuery(statements.getFirst())) {
+                return new PreparedCommand(
+                        new Statement.Empty(),
+                        new StatementText(List.of(), text.length(), Optional.empty()),
+                        List.of());
+            } else if (!Parser.startsQuery(statements.getFirst().tokens())) {
                 return prepareOther(statements.getFirst(), text, types);
             }
             return prepareQuery(statements.getFirst(), types, described);
@@ -158,32 +169,32 @@ final class SqlSession implements Session {
                         : token);
     }
 
-    Prepared prepareQuery(List<Token> tokens, List<Type> declared) {
-        return prepareQuery(tokens, declared, true);
+    Prepared prepareQuery(StatementText text, List<Type> declared) {
+        return prepareQuery(text, declared, true);
     }
 
-    private Prepared prepareQuery(List<Token> tokens, List<Type> declared, boolean described) {
+    private Prepared prepareQuery(StatementText text, List<Type> declared, boolean described) {
         transaction.requireNotFailed();
         long beganNanos = host.scheduler().nanoTime();
         try (CancellationToken watch = queries.watch()) {
             try {
                 watch.await(host.caller().catchUp().get());
-                PreparedQuery query = watch.compute(() -> plan(tokens, declared, described, watch));
+                PreparedQuery query = watch.compute(() -> plan(text, declared, described, watch));
                 query.wasPrepared(beganNanos, host.scheduler().nanoTime());
                 return query;
             } catch (RuntimeException e) {
                 // It will never run, so this is where it goes on record.
-                list(tokens, watch);
-                failed(tokens, watch, e);
+                list(text.tokens(), watch);
+                failed(text.tokens(), watch, e);
                 throw e;
             }
         }
     }
 
     /** A run checks the plan, but an error or a description cannot be taken back. So those wait for a lease that has lapsed. */
-    private PreparedQuery plan(List<Token> tokens, List<Type> declared, boolean described, CancellationToken watch) {
+    private PreparedQuery plan(StatementText text, List<Type> declared, boolean described, CancellationToken watch) {
         Supplier<PreparedQuery> planning =
-                () -> new PreparedQuery(compiler, tokens, declared, timeZone(), described, watch).keyed(cutKey);
+                () -> new PreparedQuery(compiler, text, declared, timeZone(), described, watch);
         // Asked before planning, so that the plan knows of every field that was acknowledged before the statement came.
         if (!host.catalog().holdsLease()) {
             try {
@@ -207,34 +218,33 @@ final class SqlSession implements Session {
     }
 
     /** Parses them all, and gives the last. */
-    private Statement parse(List<List<Token>> statements, String text) {
+    private Statement parse(List<StatementText> statements, String text) {
         try (CancellationToken watch = queries.watch()) {
             return watch.compute(() -> {
-                statements.subList(0, statements.size() - 1).forEach(Parser::parse);
-                return Parser.parse(statements.getLast(), text);
+                statements.subList(0, statements.size() - 1).forEach(each -> Parser.parse(each.tokens()));
+                return Parser.parse(statements.getLast().tokens(), text);
             });
         }
     }
 
-    private Prepared prepareOther(List<Token> tokens, String text, List<Type> declared) {
-        Statement statement = parse(List.of(tokens), text);
+    private Prepared prepareOther(StatementText written, String text, List<Type> declared) {
+        Statement statement = parse(List.of(written), text);
         if (statement instanceof Statement.Execute call) {
-            return new PreparedCall(call, recall(call.name()).columns());
+            return new PreparedCall(call, written, recall(call.name()).columns());
         } else if (statement instanceof Statement.Copy copy) {
             return new PreparedDelivery(
-                    prepareQuery(copy.query(), declared), rows -> new CopyResult(rows, copy.format()), false);
+                    prepareQuery(written.query(copy.query()), declared),
+                    rows -> new CopyResult(rows, copy.format()),
+                    false);
         } else if (statement
                 instanceof Statement.Declare(String name, List<Token> query, boolean held, boolean binary)) {
-            long bytes = query.stream()
-                    .mapToLong(token -> Compiled.BYTES_PER_TOKEN + ObjectVector.widthOf(token.text()))
-                    .sum();
             return new PreparedDelivery(
-                    prepareQuery(query, declared),
-                    rows -> new CursorCommand.Declare(name, rows, held, binary, bytes),
+                    prepareQuery(written.query(query), declared),
+                    rows -> new CursorCommand.Declare(name, rows, held, binary, written.bytes()),
                     !held);
         }
         List<Type> types = Lists.map(declared, type -> type == Type.UNKNOWN ? Type.TEXT : type);
-        return new PreparedCommand((Statement.Command) statement, types);
+        return new PreparedCommand((Statement.Command) statement, written, types);
     }
 
     @Override
@@ -250,22 +260,31 @@ final class SqlSession implements Session {
             });
         }
         return guarded(() -> statement instanceof PreparedQuery query
-                ? started(
-                        query.tokens(),
-                        query.takeTimeSpent(host.scheduler().nanoTime()),
-                        watch -> queries.start(query, values, watch))
+                ? start(query, values, query.cutKey())
                 : command((PreparedCommand) statement));
+    }
+
+    private Result start(PreparedQuery query, List<Object> values, Optional<String> cutKey) {
+        return started(
+                query.tokens(),
+                query.takeTimeSpent(host.scheduler().nanoTime()),
+                watch -> queries.start(query, values, cutKey, watch));
     }
 
     private Result call(PreparedCall call) {
         if (!(recall(call.call().name()) instanceof PreparedQuery query)) {
             throw ErrorCode.UNSUPPORTED.error("EXECUTE runs only what PREPARE made");
         }
+        Arrival arrival = arrive();
+        Optional<String> cutKey = call.text().cutKey().or(query::cutKey);
+        StatementText select =
+                call.text().query(call.argumentsAs(query.parameterTypes())).orKey(cutKey);
         List<Object> values;
-        try (Result arguments = execute(prepareQuery(call.argumentsAs(query.parameterTypes()), List.of()), List.of())) {
+        try (Result arguments = execute(prepareQuery(select, List.of()), List.of())) {
             values = Lists.map(arguments.next().orElseThrow().columns(), column -> column.get(0));
         }
-        return execute(query, values);
+        arrival.countTowards(query);
+        return start(query, values, cutKey);
     }
 
     @Override
@@ -386,6 +405,9 @@ final class SqlSession implements Session {
             }
             case Statement.Begin begin -> {
                 transaction.begin();
+                prepared.text()
+                        .cutKey()
+                        .ifPresent(key -> transaction.assign(new Statement.Assign(Setting.CUT_KEY.key, key, true)));
                 yield assign(begin.tag(), begin.modes());
             }
             case Statement.End end -> TextResult.done(transaction.end(end.commit()) ? "COMMIT" : "ROLLBACK");
@@ -405,7 +427,7 @@ final class SqlSession implements Session {
             case Statement.Close(String cursor) ->
                 new CursorCommand.Close(cursor, cursor == null ? "CLOSE CURSOR ALL" : "CLOSE CURSOR");
             case Statement.Prepare prepare -> {
-                remember(prepare.name(), prepareQuery(prepare.query(), prepare.types()));
+                remember(prepare.name(), prepareQuery(prepared.text().query(prepare.query()), prepare.types()));
                 yield TextResult.done("PREPARE");
             }
             case Statement.ImportCut(String id) -> {
@@ -487,7 +509,10 @@ final class SqlSession implements Session {
                     ErrorCode.TOO_LARGE.error("a session can keep at most ", MAX_NAMED_STATEMENTS, " statements"));
         }
         guarded(() -> {
-            memory.nameLast(name, statement.extraBytes());
+            if (!amongSeveral) {
+                memory.releaseText();
+            }
+            memory.keep(name, statement);
             return named.put(name, statement);
         });
     }
@@ -498,6 +523,11 @@ final class SqlSession implements Session {
             memory.setParameters(bytes);
             return bytes;
         });
+    }
+
+    @Override
+    public Arrival arrive() {
+        return new TimeLimit(host, settings, Duration.ZERO);
     }
 
     @Override
@@ -533,7 +563,7 @@ final class SqlSession implements Session {
         if (!transaction.isOpen() && Setting.isOfTransaction(name)) {
             throw ErrorCode.NO_TRANSACTION.error(name, " can only be set in transaction blocks");
         }
-        execute(new PreparedCommand(new Statement.Assign(name, value, false), List.of()), List.of())
+        execute(new PreparedCommand(new Statement.Assign(name, value, false)), List.of())
                 .close();
     }
 
@@ -590,7 +620,7 @@ final class SqlSession implements Session {
 
     @Override
     public void fail() {
-        memory.releaseLast();
+        memory.releaseText();
         transaction.fail();
         releaseOldSettings();
     }

@@ -2,6 +2,7 @@ package io.cutline.sql.session;
 
 import io.cutline.core.ErrorCode;
 import io.cutline.core.access.Limit;
+import io.cutline.cut.Cut;
 import io.cutline.cut.CutLease;
 import io.cutline.cut.Cuts;
 import io.cutline.metadata.IndexInfo;
@@ -38,9 +39,6 @@ final class Transaction {
 
     /** Null outside a transaction. */
     private Savepoints savepoints;
-
-    /** That of the statement in hand, from a comment. */
-    private Optional<String> commentedKey = Optional.empty();
 
     private long newestCut;
     private long number;
@@ -221,36 +219,44 @@ final class Transaction {
     }
 
     /** For a statement that reads views and no index. They will be held, and so must not be older than the rows that are read later. */
-    void holdCutForViews(CancellationToken watch) {
+    void holdCutForViews(Optional<String> commentedKey, CancellationToken watch) {
         if (isYetToHoldCut()
                 && settings.get(Setting.CUT).isEmpty()
                 && host.catalog().state().indices().values().stream().anyMatch(IndexInfo::open)) {
-            take(List.of(), 0, watch).close();
+            take(List.of(), 0, commentedKey, watch).close();
         }
     }
 
     /** A cut that covers these indices, from after that version of the metadata. Unless it is named, the connection has read no newer. */
-    Snapshot snapshot(List<IndexInfo> indices, long leastVersion, CancellationToken watch) {
+    Snapshot snapshot(
+            List<IndexInfo> indices, long leastVersion, Optional<String> commentedKey, CancellationToken watch) {
         hasQueried = true;
-        return indices.isEmpty() ? Snapshot.NONE : take(indices, leastVersion, watch);
+        return indices.isEmpty() ? Snapshot.NONE : take(indices, leastVersion, commentedKey, watch);
     }
 
-    private Snapshot take(List<IndexInfo> indices, long leastVersion, CancellationToken watch) {
+    private Snapshot take(
+            List<IndexInfo> indices, long leastVersion, Optional<String> commentedKey, CancellationToken watch) {
         indices.forEach(IndexInfo::requireWhole);
         String asked = settings.get(Setting.CUT);
         long minCut = Long.parseLong(settings.get(Setting.MIN_CUT));
-        // A cut that was asked for, by a key too, may be older than the connection's last. One that is chosen here may
-        // not.
         Cuts.Wanted wanted = wanted(indices, minCut, leastVersion);
+        if (held != null) {
+            if (!asked.isEmpty() && !new AskedCut(asked).means(held.cut())) {
+                throw ErrorCode.ACTIVE_TRANSACTION.error(
+                        "cutline.cut names cut ", asked, ", but the transaction already holds cut ", held.id());
+            }
+            return held.read(wanted);
+        }
+        // Only a cut that the client has asked for, by its id, its name or a key, may be older than the connection's
+        // last. Any other must do for this.
         Cuts.Wanted onwards = wanted(indices, Math.max(newestCut, minCut), leastVersion);
-
         boolean holds = isYetToHoldCut();
-        OptionalLong key = held == null && asked.isEmpty() ? cutKey() : OptionalLong.empty();
-        if (held == null && (!asked.isEmpty() || key.isPresent())) {
-            CutLease lease = key.isPresent()
-                    ? leaseByKey(key.getAsLong(), onwards, watch)
-                    : new AskedCut(asked).lease(indices, host, watch);
-            HeldCut recalled = new HeldCut(lease, 0, key.isPresent() ? "the key's cut " : "cut ", host.scheduler());
+        Optional<CutLease> given = asked.isEmpty()
+                ? leaseByKey(commentedKey, onwards, watch)
+                : Optional.of(new AskedCut(asked).lease(indices, host, watch));
+        if (given.isPresent()) {
+            HeldCut recalled =
+                    new HeldCut(given.get(), 0, asked.isEmpty() ? "the key's cut " : "cut ", host.scheduler());
             if (AskedCut.isOfThisHistory(recalled.cut(), host.catalog().state())) {
                 advanceTo(recalled.id());
             }
@@ -260,10 +266,7 @@ final class Transaction {
                 }
             }
             held = recalled;
-        } else if (!asked.isEmpty() && !new AskedCut(asked).means(held.cut())) {
-            throw ErrorCode.ACTIVE_TRANSACTION.error(
-                    "cutline.cut names cut ", asked, ", but the transaction already holds cut ", held.id());
-        } else if (held == null) {
+        } else {
             CutLease lease = watch.await(host.cuts().acquire(onwards));
             newestCut = lease.cut().id();
             if (!holds) {
@@ -279,39 +282,47 @@ final class Transaction {
         return new Cuts.Wanted(indices, leastId, latest, settings.duration(Setting.MAX_STALENESS), leastVersion);
     }
 
-    void useCommentedKey(Optional<String> key) {
-        commentedKey = key;
+    /** The key that the client has given, in a comment or as a setting. */
+    private OptionalLong ownKey(Optional<String> commented) {
+        String named = commented.orElseGet(() -> settings.get(Setting.CUT_KEY));
+        return named.isEmpty() ? OptionalLong.empty() : OptionalLong.of(Limit.Resource.CUT_KEY.parse(named));
     }
 
     /** A role's key yields to a statement that asks for a newer cut, since its client may not know of that key. */
-    private OptionalLong cutKey() {
-        String named = commentedKey.orElseGet(() -> settings.get(Setting.CUT_KEY));
-        if (!named.isEmpty()) {
-            return OptionalLong.of(Limit.Resource.CUT_KEY.parse(named));
-        }
-        Optional<Limit> ofRole = host.caller().limit(Limit.Resource.CUT_KEY);
-        return ofRole.isEmpty()
-                        || settings.get(Setting.FRESHNESS).equals("latest")
-                        || !settings.get(Setting.MIN_CUT).equals("0")
-                        || settings.duration(Setting.MAX_STALENESS)
+    private Optional<Long> keyOfRole() {
+        return host.caller()
+                .limit(Limit.Resource.CUT_KEY)
+                .filter(_ -> !settings.get(Setting.FRESHNESS).equals("latest")
+                        && settings.get(Setting.MIN_CUT).equals("0")
+                        && settings.duration(Setting.MAX_STALENESS)
                                         .compareTo(CutKeyKeeper.lifeOf(settings.duration(Setting.CUT_WINDOW)))
-                                < 0
-                ? OptionalLong.empty()
-                : OptionalLong.of(ofRole.get().value());
+                                >= 0)
+                .map(Limit::value);
     }
 
-    private CutLease leaseByKey(long key, Cuts.Wanted wanted, CancellationToken watch) {
+    /** Empty if there is no key, or only a role's whose cut will not do. */
+    private Optional<CutLease> leaseByKey(Optional<String> commented, Cuts.Wanted wanted, CancellationToken watch) {
+        OptionalLong own = ownKey(commented);
+        Optional<Long> key = own.isPresent() ? Optional.of(own.getAsLong()) : keyOfRole();
+        if (key.isEmpty()) {
+            return Optional.empty();
+        }
         try (CutLease proposed = watch.await(host.cuts().acquire(wanted))) {
             long id = watch.await(host.cutKeys()
                     .agree(
                             host.caller().name(),
-                            key,
+                            key.get(),
                             settings.duration(Setting.CUT_WINDOW),
                             proposed.cut().id(),
                             () -> newestCutOf(wanted.indices())));
             CutLease lease = watch.await(host.cuts().recall(id));
             long ageMillis = lease.ageMillis();
-            if (id < proposed.cut().id() && ageMillis > wanted.maxStaleness().toMillis()) {
+            boolean isStale = id < proposed.cut().id()
+                    && ageMillis > wanted.maxStaleness().toMillis();
+            if (own.isEmpty() && id < proposed.cut().id() && (isStale || !willDo(lease.cut(), wanted))) {
+                lease.close();
+                return Optional.empty();
+            } else if (isStale) {
                 lease.close();
                 throw ErrorCode.CUT_DOES_NOT_COVER.error(
                         "the key's cut is ",
@@ -320,8 +331,14 @@ final class Transaction {
                         wanted.maxStaleness().toMillis(),
                         " ms");
             }
-            return lease;
+            return Optional.of(lease);
         }
+    }
+
+    private static boolean willDo(Cut cut, Cuts.Wanted wanted) {
+        return cut.id() >= wanted.leastId()
+                && cut.metadataVersion() >= wanted.leastVersion()
+                && wanted.indices().stream().allMatch(cut::covers);
     }
 
     private long newestCutOf(List<IndexInfo> indices) {
@@ -336,9 +353,9 @@ final class Transaction {
     }
 
     /** The id of the cut that it holds, or would read now. */
-    long exportCut(CancellationToken watch) {
+    long exportCut(Optional<String> commentedKey, CancellationToken watch) {
         hasQueried = true;
-        try (Snapshot snapshot = take(List.of(), 0, watch)) {
+        try (Snapshot snapshot = take(List.of(), 0, commentedKey, watch)) {
             return snapshot.cut().id();
         }
     }
@@ -355,7 +372,7 @@ final class Transaction {
             throw ErrorCode.BAD_REQUEST.error("invalid snapshot identifier");
         }
         assign(new Statement.Assign(Setting.CUT.key, id, true));
-        exportCut(watch);
+        exportCut(Optional.empty(), watch);
     }
 
     /**
@@ -390,8 +407,11 @@ final class Transaction {
     }
 
     /** Makes the next cut newer than any so far. False if the transaction holds its own, or the session has named one. */
-    boolean passOverCut() {
-        boolean free = held == null && settings.get(Setting.CUT).isEmpty() && cutKey().isEmpty();
+    boolean passOverCut(Optional<String> commentedKey) {
+        boolean free = held == null
+                && settings.get(Setting.CUT).isEmpty()
+                && ownKey(commentedKey).isEmpty()
+                && keyOfRole().isEmpty();
         if (free) {
             newestCut++;
         }

@@ -13,10 +13,14 @@ import io.cutline.core.memory.MemoryPool;
 import io.cutline.core.memory.MemoryUse;
 import io.cutline.core.settings.NodeSettings;
 import io.cutline.exec.IdleHolder;
+import io.cutline.sql.Prepared;
 import io.cutline.sql.Session;
+import io.cutline.sql.parse.Statement;
+import io.cutline.sql.parse.StatementText;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -88,12 +92,12 @@ class OneRequestTest extends OneSession {
         try (SessionMemory second = memoryOf(kept, ana);
                 SessionMemory others = memoryOf(kept, bo)) {
             try (SessionMemory first = memoryOf(kept, ana)) {
-                first.nameLast("a", 20 << 20);
-                assertThatThrownBy(() -> second.nameLast("b", 10 << 20)).hasMessageContaining("role [small]");
+                first.keep("a", taking(20 << 20));
+                assertThatThrownBy(() -> second.keep("b", taking(10 << 20))).hasMessageContaining("role [small]");
                 assertThatThrownBy(() -> second.setParameters(10 << 20)).hasMessageContaining("role [small]");
-                others.nameLast("c", 10 << 20);
+                others.keep("c", taking(10 << 20));
             }
-            second.nameLast("b", 10 << 20);
+            second.keep("b", taking(10 << 20));
         }
     }
 
@@ -103,11 +107,11 @@ class OneRequestTest extends OneSession {
         try (SessionMemory first = memoryOf(kept, Caller.UNRESTRICTED);
                 SessionMemory second = memoryOf(kept, Caller.UNRESTRICTED);
                 SessionMemory others = memoryOf(kept, limited("bo", Limit.Resource.CONCURRENT_QUERIES, 4))) {
-            first.nameLast("a", 7600 << 10);
-            assertThatThrownBy(() -> second.nameLast("b", 200 << 10)).hasMessageContaining("of all sessions");
-            others.nameLast("c", 200 << 10);
+            first.keep("a", taking(7600 << 10));
+            assertThatThrownBy(() -> second.keep("b", taking(200 << 10))).hasMessageContaining("of all sessions");
+            others.keep("c", taking(200 << 10));
             first.release(_ -> true);
-            second.nameLast("b", 200 << 10);
+            second.keep("b", taking(200 << 10));
         }
     }
 
@@ -121,10 +125,15 @@ class OneRequestTest extends OneSession {
             dictionaries.record(queries.guaranteedBytes() / 100);
         }
         try (SessionMemory memory = memoryOf(new KeptByUsers(queries), Caller.UNRESTRICTED)) {
-            memory.nameLast("a", queries.guaranteedBytes() * 14 / 10);
-            assertThatThrownBy(() -> memory.nameLast("b", queries.guaranteedBytes() * 2 / 10))
+            memory.keep("a", taking(queries.guaranteedBytes() * 14 / 10));
+            assertThatThrownBy(() -> memory.keep("b", taking(queries.guaranteedBytes() * 2 / 10)))
                     .hasMessageContaining("of all sessions");
         }
+    }
+
+    private static Prepared taking(long bytes) {
+        return new PreparedCommand(
+                new Statement.Empty(), new StatementText(List.of(), (int) bytes / 4, Optional.empty()), List.of());
     }
 
     private SessionMemory memoryOf(KeptByUsers kept, Caller caller) {

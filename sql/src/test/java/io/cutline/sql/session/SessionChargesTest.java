@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutline.core.ErrorCode;
+import io.cutline.core.data.ObjectVector;
 import io.cutline.core.settings.NodeSetting;
 import io.cutline.sql.Result;
 import java.util.List;
@@ -37,6 +38,29 @@ class SessionChargesTest extends OneSession {
         node.queryBytes = 1 << 20;
         fails(query, ErrorCode.OUT_OF_MEMORY);
         assertThat(node.memory.used()).isZero();
+    }
+
+    @Test
+    void aPrepareIsChargedByItsOwnTextWhateverWasReadLast() {
+        String query = QUERY + " WHERE buyer_id IN (0" + ",1".repeat(10_000) + ")";
+        run("PREPARE alone AS " + query);
+        long each = node.memory.used();
+        run("DEALLOCATE ALL");
+
+        session.remember("", session.prepare("PREPARE bound AS " + query, List.of()));
+        session.prepare("SELECT 1", List.of());
+        session.execute(session.recall(""), List.of()).close();
+        session.forget("");
+        assertThat(node.memory.used()).isEqualTo(each);
+
+        run("PREPARE first AS SELECT 1; PREPARE third AS " + query + "; DEALLOCATE first");
+        assertThat(node.memory.used()).isBetween(2 * each, 3 * each);
+    }
+
+    @Test
+    void aShortStatementKeepsNoValueThatIsFarLargerThanItsText() {
+        run(QUERY + " WHERE amount_cents / 2.0 IN ('1e100000', '2e100000')");
+        assertThat(lastQuery().params()).allMatch(value -> ObjectVector.widthOf(value.value()) < 1000);
     }
 
     @Test
