@@ -14,3 +14,5 @@ The shard applied that to the fields that it had already. A user's own `always_d
 **The cost.** The first query of a dynamic field parses the sources once if the field reached the shard in a restore, or with its first write after a restart, or before 5ab525a0.
 
 **Left.** Where a user gave `always_dynamic` to 5ab525a0 beside a late field with misfits, its commits say that the field fits. Forgetting that would parse every source of every dynamic index once for each field.
+
+The user's own `always_dynamic` was then found again by itself, as 843, with `always_dynamic_hides_a_misfit.py`.

@@ -91,12 +91,14 @@ final class FittingFields {
             int known = columns.positionOf(field.column());
             checked[position] = known < 0 ? seqNo : Math.min(seqNo, checkedFrom[known]);
             parsedFromByName.put(field.name(), parsedFrom[position]);
-            // A value at a dynamic path maps its field, but only with the sub-fields of that time. A restore or a user
+            // A value at a dynamic path maps its field, but never as nested, and only with the sub-fields of that time.
+            // A restore or a user
             // may
             // declare a path to have always been dynamic, which says nothing of the fields that were mapped before
             // that.
             boolean cameWithItsValues = previous.wasAlwaysDynamicAt(field.path())
                     && next.wasAlwaysDynamicAt(field.path())
+                    && field.type() != FieldType.NESTED
                     && (!field.has(FieldOption.SUB_FIELD)
                             || (parsedFrom[position] >= 0
                                     && parsedFromByName.getOrDefault(field.path(), -1L) == parsedFrom[position]));
@@ -133,8 +135,9 @@ final class FittingFields {
         Mapping.Field field = Mapping.Field.of(column);
         // A reader has found any number but 0. It may have found 0 too, if just one row is older than the field.
         boolean mayHideAGuess = RereadDates.holdsDates(field) && (from > 0 || checkedFrom[position] == 1);
-        boolean mayHideARestoredMisfit = from == 0 && field.has(FieldOption.SUB_FIELD) && !takesEveryString(field);
-        return mayHideAGuess || mayHideARestoredMisfit ? UNKNOWN : from;
+        boolean wasTakenOnTrust = from == 0
+                && (field.type() == FieldType.NESTED || (field.has(FieldOption.SUB_FIELD) && !takesEveryString(field)));
+        return mayHideAGuess || wasTakenOnTrust ? UNKNOWN : from;
     }
 
     /** Whether the field may be younger than some of its values, and no older than this number. */

@@ -69,4 +69,21 @@ class FittingFieldsTest {
         assertThat(fitting.fitsAt(NUMBER, 9)).isFalse();
         assertThat(fitting.fitsAt(LATE, 9)).isTrue();
     }
+
+    @Test
+    void aNestedFieldNeverComesWithItsValues() {
+        Mapping.Field lines = new Mapping.Field("lines", FieldType.NESTED);
+        Map<String, Mapping.Dynamic> dynamic = Map.of("", Mapping.Dynamic.TRUE);
+        Mapping before = new Mapping(List.of(), dynamic, "", 0, 1).asFirst();
+        Mapping after = new Mapping(List.of(lines), dynamic, "", 0, 2).asFirst();
+        ColumnDigests one = ColumnDigests.of(List.of(lines.column()));
+        long[] parsedFrom = {5};
+
+        FittingFields mapped =
+                FittingFields.unknown(ColumnDigests.of(List.of()), 0).under(before, after, one, parsedFrom, 5);
+
+        assertThat(mapped.fitsAt(lines.column(), 9)).isFalse();
+        assertThat(FittingFields.decode(one, parsedFrom, "0").fitsAt(lines.column(), 9))
+                .isFalse();
+    }
 }
