@@ -3,6 +3,7 @@ package io.cutline.sql.session;
 import com.google.common.base.Ticker;
 import com.google.common.cache.CacheBuilder;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.rpc.AwakeClock;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
@@ -19,7 +20,10 @@ import java.util.function.Supplier;
 /**
  * One node's vote on the cut of each key. While a window lasts, a vote never changes, so no two cuts can each have a majority. Votes are
  * kept in memory. So a keeper that has just started, or whose fellows have changed, casts none until those that it may have missed have
- * run out. Thread-safe.
+ * run out.
+ *
+ * <p>A leap of the clock may be a pause or a jump. So a window that has closed only by a leap is in doubt: its vote is no longer shown, and
+ * no other is cast. Thread-safe.
  */
 final class CutKeyKeeper {
     /** How long a statement waits for a keeper. */
@@ -56,7 +60,12 @@ final class CutKeyKeeper {
 
     static final Rpc<Question, Answer> ASK = Rpc.of("sql.cut_key", Rpc.Lane.QUERY, Question.class, Answer.class);
 
-    private record Window(long cutId, long openedNanos, Duration length, long usedNanos) {
+    /** @param openedAwakeNanos by the {@link AwakeClock} */
+    private record Window(long cutId, long openedNanos, long openedAwakeNanos, Duration length, long usedNanos) {
+        boolean mayLastAt(long awakeNanos) {
+            return awakeNanos - openedAwakeNanos < length.toNanos();
+        }
+
         long overtimeAt(long now) {
             return now - openedNanos - length.toNanos();
         }
@@ -69,19 +78,20 @@ final class CutKeyKeeper {
         }
 
         Window usedAt(long now) {
-            return new Window(cutId, openedNanos, length, now);
+            return new Window(cutId, openedNanos, openedAwakeNanos, length, now);
         }
 
-        Vote voteAt(long now) {
+        Vote voteAt(long awakeNanos) {
             return new Vote(
                     cutId,
                     length.toMillis(),
-                    Duration.ofNanos(now - openedNanos).toMillis());
+                    Duration.ofNanos(awakeNanos - openedAwakeNanos).toMillis());
         }
     }
 
     private final Transport transport;
     private final Scheduler scheduler;
+    private final AwakeClock awakeClock;
     private final Supplier<List<String>> keepers;
     private final Map<Long, Window> windows = new HashMap<>();
 
@@ -95,10 +105,11 @@ final class CutKeyKeeper {
         this.transport = transport;
         this.scheduler = scheduler;
         this.keepers = keepers;
+        awakeClock = new AwakeClock(scheduler);
         Ticker ticker = new Ticker() {
             @Override
             public long read() {
-                return scheduler.nanoTime();
+                return awakeClock.nanoTime();
             }
         };
         lastCuts = CacheBuilder.newBuilder()
@@ -122,34 +133,41 @@ final class CutKeyKeeper {
 
     private synchronized void tidy() {
         long now = scheduler.nanoTime();
-        keeperFor(now);
-        windows.values().removeIf(window -> !window.isOpenAt(now));
+        long awakeNanos = awakeClock.nanoTime();
+        keeperFor(awakeNanos);
+        windows.values().removeIf(window -> !window.isOpenAt(now) && !window.mayLastAt(awakeNanos));
     }
 
     /** Negative on a node that is no keeper. */
-    private Duration keeperFor(long now) {
+    private Duration keeperFor(long awakeNanos) {
         Set<String> present = Set.copyOf(keepers.get());
         if (!present.equals(fellows)) {
             fellows = present;
-            fellowsSinceNanos = now;
+            fellowsSinceNanos = awakeNanos;
         }
-        return fellows.contains(transport.self()) ? Duration.ofNanos(now - fellowsSinceNanos) : Duration.ofMillis(-1);
+        return fellows.contains(transport.self())
+                ? Duration.ofNanos(awakeNanos - fellowsSinceNanos)
+                : Duration.ofMillis(-1);
     }
 
     private synchronized Answer answer(Question question) {
         long now = scheduler.nanoTime();
-        long keeperForMillis = keeperFor(now).toMillis();
-        Optional<Window> open = Optional.ofNullable(windows.get(question.key())).filter(each -> each.isOpenAt(now));
+        long awakeNanos = awakeClock.nanoTime();
+        long keeperForMillis = keeperFor(awakeNanos).toMillis();
+        Optional<Window> last = Optional.ofNullable(windows.get(question.key()));
+        Optional<Window> open = last.filter(each -> each.isOpenAt(now));
+        Optional<Window> binding = last.filter(each -> each.mayLastAt(awakeNanos));
         Optional<Window> window = question.proposal()
                 .filter(proposal -> now - proposal.answeredNanos() < 2 * PATIENCE.toNanos())
                 .map(Proposal::vote)
                 .filter(vote -> vote.windowMillis() <= keeperForMillis)
                 .filter(vote -> vote.cutId() >= lastCuts.getOrDefault(question.key(), 0L))
-                .filter(vote -> open.isEmpty()
-                        || (open.get().overtimeAt(now) >= 0 && open.get().cutId() < vote.cutId()))
+                .filter(vote -> binding.isEmpty() || binding.get().cutId() == vote.cutId())
+                .filter(vote -> open.isEmpty() || open.get().cutId() < vote.cutId())
                 .map(vote -> new Window(
                         vote.cutId(),
                         now - Duration.ofMillis(vote.openForMillis()).toNanos(),
+                        awakeNanos - Duration.ofMillis(vote.openForMillis()).toNanos(),
                         Duration.ofMillis(vote.windowMillis()),
                         now))
                 .or(() -> open);
@@ -160,6 +178,7 @@ final class CutKeyKeeper {
             windows.put(question.key(), window.get().usedAt(now));
             lastCuts.put(question.key(), window.get().cutId());
         }
-        return new Answer(window.map(each -> each.voteAt(now)), keeperForMillis, now);
+        boolean isInDoubt = window.isEmpty() && binding.isPresent();
+        return new Answer(window.map(each -> each.voteAt(awakeNanos)), isInDoubt ? 0 : keeperForMillis, now);
     }
 }

@@ -104,6 +104,42 @@ class CutKeysTest {
     }
 
     @Test
+    void noJumpOfTheKeepersClocksGivesAKeyTwoCutsInItsWindow() {
+        Seeds.run(300, 300, seed -> {
+            World world = new World(seed);
+            world.simulation.network().delayMessages(0.2, Duration.ofMillis(100));
+            long endNanos = world.simulation.nowNanos() + WINDOW.toNanos() * 99 / 100;
+            List<Long> cuts = new ArrayList<>(List.of(world.read("d", 1)));
+            while (world.simulation.nowNanos() < endNanos) {
+                if (world.random.nextBoolean()) {
+                    world.node(world.anyOf(world.keepers))
+                            .clock()
+                            .jump(Duration.ofSeconds(2 + world.random.nextInt(60)));
+                }
+                world.ask(world.anyOf(NODES), 1).thenAccept(cut -> {
+                    if (world.simulation.nowNanos() < endNanos) {
+                        cuts.add(cut);
+                    }
+                });
+                world.pass(400);
+            }
+            assertThat(cuts).containsOnly(1L);
+        });
+    }
+
+    @Test
+    void aKeeperThatWakesNeitherRevivesItsCutNorHoldsUpTheNext() {
+        World world = new World(1);
+        world.read("d", 1);
+        world.simulation.run(Duration.ofMillis(100));
+        world.node("a").pause();
+        world.simulation.run(Duration.ofMinutes(2));
+        world.node("a").resume();
+
+        assertThat(world.read("e", 1)).isEqualTo(2);
+    }
+
+    @Test
     void panelsThatRaceBesideOneLostKeeperAgreeAtOnce() {
         Seeds.run(200, 200, seed -> {
             World world = new World(seed);

@@ -1,0 +1,17 @@
+# A jump of two keepers' clocks gave a key two cuts (723)
+
+Found by a model's independent record of clients, with `clock_jumps_give_a_key_two_cuts.py`.
+
+**How it showed.** With a window of 8 s, the clocks of two voters of three jumped by 9 s. Within 1.2 s of a load's first panel, its other panels read another cut.
+
+**The cause.** A keeper closed a window by its own clock, and then voted for the next cut that was proposed.
+
+**The fix.** A keeper casts no other vote until the window has passed on its `AwakeClock`, which leaves leaps out. A new keeper's wait goes by that clock too.
+Timing the whole window so would have been wrong: a keeper that wakes from a pause would show its old vote, and the others would take it up. So a window that only a leap has closed is in doubt.
+Its vote is not shown, the keeper says that it cannot vote on that key, and it accepts only the same cut again.
+
+**Tests.** `CutKeysTest.noJumpOfTheKeepersClocks…`, and `aKeeperThatWakes…` for the wrong design.
+
+**The cost.** If most keepers were paused together, a key that was open then waits out the rest of its window.
+
+**Left.** A clock that runs fast, or jumps by under a second, still shortens a window.
