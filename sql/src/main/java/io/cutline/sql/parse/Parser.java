@@ -1,5 +1,6 @@
 package io.cutline.sql.parse;
 
+import com.google.common.primitives.Ints;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.typing.Typing;
@@ -220,12 +221,18 @@ public final class Parser {
 
     private String settingValue() {
         if (tokens.accept("-")) {
-            return "-" + tokens.take(Kind.NUMBER, "a number").text();
-        } else if (tokens.accept("+")) {
-            return tokens.take(Kind.NUMBER, "a number").text();
+            return settingNumber("-");
+        } else if (tokens.accept("+") || tokens.peek().kind() == Kind.NUMBER) {
+            return settingNumber("");
         }
-        Kind kind = tokens.peek().kind();
-        return kind == Kind.STRING || kind == Kind.NUMBER ? tokens.take().text() : tokens.label();
+        return tokens.peek().kind() == Kind.STRING ? tokens.take().text() : tokens.label();
+    }
+
+    /** As in PostgreSQL, a literal that is an integer stands for its value, and any other for its text. */
+    private String settingNumber(String sign) {
+        String text = sign + tokens.take(Kind.NUMBER, "a number").text();
+        Integer whole = Ints.tryParse(text);
+        return whole == null ? text : whole.toString();
     }
 
     private List<Assign> modes(boolean local) {

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
@@ -59,6 +60,11 @@ final class Settings {
     private final Map<String, String> session = new HashMap<>();
     private final Map<String, String> local = new HashMap<>();
 
+    /** As in PostgreSQL, an application's own setting is empty once it has been reset or rolled back, and no longer unknown. */
+    private final Set<String> ownNames = new HashSet<>();
+
+    private long ownNameBytes;
+
     /** Random, so that a session is known by it on every node. */
     private final int processId = ThreadLocalRandom.current().nextInt(1, Integer.MAX_VALUE);
 
@@ -78,8 +84,6 @@ final class Settings {
 
     Settings(Map<String, String> sent, Caller caller) {
         this.caller = caller;
-        caller.limit(Limit.Resource.STATEMENT_TIMEOUT)
-                .ifPresent(limit -> set(Setting.STATEMENT_TIMEOUT.key, Long.toString(limit.value()), false));
         setOptions(sent.getOrDefault("options", "").strip());
         sent.forEach((name, value) -> {
             switch (name.toLowerCase(Locale.ROOT)) {
@@ -101,6 +105,7 @@ final class Settings {
     Settings copy() {
         Settings copy = new Settings(Map.of(), caller);
         copy.startup.putAll(startup);
+        copy.ownNames.addAll(ownNames);
         copy.restore(save());
         return copy;
     }
@@ -135,16 +140,27 @@ final class Settings {
                 : switch (setting) {
                     case TRANSACTION_ISOLATION -> get(Setting.DEFAULT_ISOLATION);
                     case TRANSACTION_READ_ONLY -> get(Setting.DEFAULT_READ_ONLY);
+                    case STATEMENT_TIMEOUT -> initial(setting);
                     case PROCESS_ID -> Integer.toString(processId);
                     case LAST_CUT -> lastCut.map(cut -> cut.toJson(true)).orElse(setting.initial);
                     default -> setting.initial;
                 };
     }
 
+    /** A role's limit on time is its members' default too, and may change while they are connected. */
+    private String initial(Setting setting) {
+        return setting != Setting.STATEMENT_TIMEOUT
+                ? setting.initial
+                : caller.limit(Limit.Resource.STATEMENT_TIMEOUT)
+                        .map(limit -> Syntax.duration(Long.toString(limit.value())))
+                        .orElse(setting.initial);
+    }
+
     String get(String name) {
         return Setting.named(name)
                 .map(this::get)
                 .or(() -> Optional.ofNullable(lookUp(name.toLowerCase(Locale.ROOT))))
+                .or(() -> Optional.of("").filter(_ -> ownNames.contains(name.toLowerCase(Locale.ROOT))))
                 .orElseThrow(() -> unknown(name));
     }
 
@@ -181,12 +197,18 @@ final class Settings {
         }
         String given = value != null
                 ? value
-                : startup.getOrDefault(
-                        key, known.map(setting -> setting.initial).orElse(""));
+                : startup.getOrDefault(key, known.map(this::initial).orElse(""));
         String canonical = known.map(setting -> setting.canonical(given)).orElse(given);
         durations.clear();
         local.remove(key);
-        (isLocal ? local : session).put(key, canonical);
+        if (value == null && !isLocal && key.equals(Setting.STATEMENT_TIMEOUT.key)) {
+            session.remove(key);
+        } else {
+            (isLocal ? local : session).put(key, canonical);
+        }
+        if (known.isEmpty() && !OF_POSTGRES.contains(key) && ownNames.size() < MAX_SETTINGS && ownNames.add(key)) {
+            ownNameBytes += sizeOf(key, "");
+        }
         reported = null;
     }
 
@@ -197,7 +219,7 @@ final class Settings {
 
     /** What SET has added. */
     long sizeInBytes() {
-        return sizeBeside(session, Map.of()) + sizeBeside(local, Map.of());
+        return sizeBeside(session, Map.of()) + sizeBeside(local, Map.of()) + ownNameBytes;
     }
 
     /** What it takes to keep these beside the present ones. */

@@ -58,7 +58,7 @@ class SessionTest extends OneSession {
         assertThat(message.isRolledBack()).isFalse();
         fails("SELECT nothing", ErrorCode.UNDEFINED_COLUMN);
         assertThat(message.isRolledBack()).isTrue();
-        fails("SHOW app.note", ErrorCode.UNDEFINED_SETTING);
+        assertThat(run("SHOW app.note")).containsExactly("");
     }
 
     @Test
