@@ -160,6 +160,18 @@ class ContinuationTest {
     }
 
     @Test
+    void aNumberWithAnExponentIsTheSameTermOnEveryPage() {
+        create(
+                "terms",
+                "'properties': {'code': {'type': 'keyword'}}",
+                id -> id % 2 == 0 ? "'code': '1.0'" : "'code': '1'");
+
+        Pages pages = pages(Paging.SCROLL, cluster.admin, "terms", "'query': {'term': {'code': 1e0}}");
+
+        assertThat(pages.toTheEnd()).containsExactlyInAnyOrder("terms0", "terms2", "terms4");
+    }
+
+    @Test
     void theIdOfAScrollMayStandInThePath() {
         create("by_path", "", _ -> "");
         String path = "/_search/scroll/"

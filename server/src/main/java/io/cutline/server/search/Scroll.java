@@ -3,6 +3,8 @@ package io.cutline.server.search;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.POJONode;
+import com.fasterxml.jackson.databind.util.RawValue;
 import io.cutline.core.ErrorCode;
 import io.cutline.server.http.Json;
 import io.cutline.server.http.Request;
@@ -47,7 +49,7 @@ record Scroll(Map<String, String> params, ObjectNode body, Instant now, long tot
         reading.cut()
                 .ifPresent(report -> params.putIfAbsent(
                         "cut", params.textNode(Long.toString(report.cut().id()))));
-        ObjectNode next = body.deepCopy();
+        ObjectNode next = (ObjectNode) keepingFloats(body);
         next.remove("aggs");
         next.remove("aggregations");
         page.lastSortOfFullPage()
@@ -60,6 +62,21 @@ record Scroll(Map<String, String> params, ObjectNode body, Instant now, long tot
         return Base64.getUrlEncoder()
                 .withoutPadding()
                 .encodeToString(id.set("body", next).toString().getBytes(StandardCharsets.UTF_8));
+    }
+
+    /** A copy that reads back equal. Jackson would write 1.2345678E7 as a whole number, which is another term of a keyword. */
+    private static JsonNode keepingFloats(JsonNode json) {
+        if (json instanceof ObjectNode object) {
+            ObjectNode copy = object.objectNode();
+            object.forEachEntry((name, value) -> copy.set(name, keepingFloats(value)));
+            return copy;
+        } else if (json instanceof ArrayNode array) {
+            return array.arrayNode()
+                    .addAll(array.valueStream().map(Scroll::keepingFloats).toList());
+        }
+        return json.isBigDecimal() && json.decimalValue().scale() == 0
+                ? new POJONode(new RawValue(json.decimalValue() + "E0"))
+                : json;
     }
 
     static Scroll of(String id, Request request) {
