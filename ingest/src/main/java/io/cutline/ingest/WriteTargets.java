@@ -139,10 +139,19 @@ record WriteTargets(MetadataView catalog, Documents documents, Admin admin, Temp
                 // The request goes on by the index that it began with, whose shards say which of its writes must wait
                 // for which.
                 .thenApply(wider -> wider.uuid().equals(index.uuid()) ? wider : index)
-                .exceptionallyCompose(
-                        failure -> documents.rerouting().holderFor(holder).equals(holder)
-                                ? CompletableFuture.failedFuture(failure)
-                                : withNewFields(request, index, writes));
+                .exceptionallyCompose(failure -> hasLostItsName(holder, failure)
+                        .thenCompose(hasLost -> hasLost
+                                ? withNewFields(request, index, writes)
+                                : CompletableFuture.failedFuture(failure)));
+    }
+
+    /** The metadata's leader may refuse a change for a reshape's switch before this node has heard of that. */
+    private CompletableFuture<Boolean> hasLostItsName(IndexInfo holder, Throwable failure) {
+        boolean mayBeBehind = CutlineException.of(failure).code() == ErrorCode.UNAVAILABLE
+                && catalog.state().followers().stream()
+                        .anyMatch(hidden -> hidden.line().equals(holder.line()));
+        return (mayBeBehind ? catalog.sync() : CompletableFuture.completedFuture(catalog.state()))
+                .handle((_, _) -> !documents.rerouting().holderFor(holder).equals(holder));
     }
 
     void coverSearchForFields(WriteRequest request, List<Write> writes) {

@@ -158,7 +158,7 @@ final class Naming {
                 .flatMap(List::stream)
                 .collect(Collectors.toSet());
         List<NamedCut.Covered> covered = indices.stream()
-                .map(then -> covered(state.requireIndex(then.name()), new ReadView(cut, state), outside))
+                .map(then -> covered(then, state.requireIndex(then.name()), new ReadView(cut, state), outside))
                 .toList();
         return new NamedCut(
                         begun.name(),
@@ -172,9 +172,10 @@ final class Naming {
                 .withFirstAge(lease.ageMillis());
     }
 
-    private static NamedCut.Covered covered(IndexInfo index, ReadView view, Set<String> aliasesOfOthers) {
+    private static NamedCut.Covered covered(
+            IndexInfo held, IndexInfo index, ReadView view, Set<String> aliasesOfOthers) {
         Cut cut = view.cut();
-        if (!view.hasNamesOf(index, true)) {
+        if (!index.uuid().equals(held.uuid()) || !view.hasNamesOf(index, true)) {
             throw ErrorCode.CUT_DOES_NOT_COVER.error(
                     "an alias of index [",
                     index.name(),

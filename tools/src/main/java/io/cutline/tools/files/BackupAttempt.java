@@ -48,7 +48,33 @@ final class BackupAttempt {
         this.writer = writer;
     }
 
+    /** Any step may fail because a name has moved under it, as to an index of fewer shards. That is thrown as {@link NamesChanged}. */
     Manifest copy() throws IOException, SQLException {
+        try {
+            return copyAll();
+        } catch (NamesChanged e) {
+            throw e;
+        } catch (RuntimeException | SQLException e) {
+            if (hasANameMoved()) {
+                throw new NamesChanged();
+            }
+            throw e;
+        }
+    }
+
+    private boolean hasANameMoved() {
+        try {
+            List.copyOf(uuids.keySet()).forEach(this::describe);
+            return false;
+        } catch (NamesChanged _) {
+            return true;
+        } catch (RuntimeException _) {
+            // The first failure says more.
+            return false;
+        }
+    }
+
+    private Manifest copyAll() throws IOException, SQLException {
         Map<String, CutReader.Columns> columns = new LinkedHashMap<>();
         for (String name : names) {
             columns.put(name, prepare(name));
