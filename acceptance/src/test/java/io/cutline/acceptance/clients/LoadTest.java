@@ -307,6 +307,59 @@ class LoadTest {
         assertThat(rows("SELECT count(*), sum(kg)::int FROM crates")).hasToString("[[3,876]]");
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4})
+    void anUpsertIsAppliedOnceWhicheverReplyIsLost(int lost) throws IOException {
+        String index = "visits" + lost;
+        String http = cluster.node(0).http();
+        String visit = "{\"update\": {\"_id\": \"%s\"}}\n{\"doc\": {\"%s\": 2}, \"upsert\": {\"a\": 1, \"b\": 1}}\n";
+        load(index, Files.writeString(dir.resolve("old.csv"), "k,a,b\nold,0,0\n"), http, "--id=k")
+                .require();
+        Path file = Files.writeString(
+                dir.resolve("visits.json"),
+                visit.repeat(4).formatted("new", "a", "old", "a", "twice", "a", "twice", "b"));
+        var bulks = new AtomicInteger();
+        HttpServer proxy = proxy((request, answer) -> request.equals("POST /_bulk") && bulks.incrementAndGet() == lost
+                ? new RestClient.Response(503, "{}")
+                : answer);
+        try {
+            assertThat(load(index, file, "127.0.0.1:" + proxy.getAddress().getPort())
+                            .require())
+                    .contains("4 actions applied");
+        } finally {
+            proxy.stop(0);
+        }
+        String query = "SELECT _id, a, b FROM " + index + " ORDER BY 1";
+        JsonNode once = Json.parse("[[\"new\", 1, 1], [\"old\", 2, 0], [\"twice\", 1, 2]]");
+        assertThat(rows(query)).isEqualTo(once);
+
+        Program again = load(index, file, http);
+        assertThat(again.output()).contains("nothing was loaded", "--rerun");
+        assertThat(again.exitCode()).isEqualTo(4);
+        assertThat(load(index, file, http, "--rerun").require()).contains("2 actions applied, 2 there already");
+        assertThat(rows(query)).isEqualTo(once);
+        load(index, file, http, "--no-rerun").require();
+        assertThat(rows(query)).isEqualTo(Json.parse("[[\"new\", 2, 1], [\"old\", 2, 0], [\"twice\", 2, 2]]"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theUsualTimesOfJsonAreDates(boolean isDynamic) throws IOException {
+        String index = "spaced_" + isDynamic;
+        if (isDynamic) {
+            cluster.rest(0)
+                    .put("/" + index, "{\"mappings\": {\"dynamic\": true}}")
+                    .require();
+        }
+        Path file = Files.writeString(dir.resolve("spaced.json"), """
+                {"at": "2024-01-05 10:00:00"}
+                {"at": "2024-01-05T09:00:00.5Z"}
+                """);
+        load(index, file, cluster.node(0).http()).require();
+        assertThat(rows("SELECT at FROM " + index + " ORDER BY 1"))
+                .isEqualTo(Json.parse("[[\"2024-01-05T09:00:00.500Z\"], [\"2024-01-05T10:00:00Z\"]]"));
+    }
+
     @Test
     void theSameFileUnderAnotherIdIsRefused() throws IOException {
         String http = cluster.node(0).http();

@@ -19,6 +19,9 @@ import java.util.regex.Pattern;
 
 /** Reads dates by a mapping's {@code format}: OpenSearch's names, or Java's patterns. The first that fits counts. */
 public final class DateFormats {
+    public static final Instant FIRST = Instant.parse("0001-01-01T00:00:00Z");
+    public static final Instant LAST = Instant.parse("9999-12-31T23:59:59.999999999Z");
+
     /** English names, and the weeks of ISO 8601, which begin on Monday and belong to the year of their Thursday. */
     private static final Locale LOCALE = Locale.forLanguageTag("en-u-fw-mon-rg-dezzzz");
 
@@ -65,14 +68,28 @@ public final class DateFormats {
 
     private final List<DateReader> readers = new ArrayList<>();
 
+    private final Function<String, DateTimeFormatterBuilder> compiler;
+
     public DateFormats(String names) {
+        this(names, DateFormats::plain);
+    }
+
+    /** @param compiler makes the parser of each pattern, for a reader of files that takes more spellings than a field does */
+    public DateFormats(String names, Function<String, DateTimeFormatterBuilder> compiler) {
+        this.compiler = compiler;
         for (String name : names.split("\\|\\|", -1)) {
             add(name.replaceFirst("^strict_", ""), name.startsWith("strict_") ? PADDED_ISO : UNPADDED_ISO);
         }
     }
 
     private DateFormats(DateTimeFormatter only) {
+        compiler = DateFormats::plain;
         add(new DateReader(only));
+    }
+
+    /** Whether it lies in the years 1 to 9999. */
+    public static boolean fitsAField(Instant instant) {
+        return !instant.isBefore(FIRST) && !instant.isAfter(LAST);
     }
 
     private void add(String name, DateTimeFormatter iso) {
@@ -91,7 +108,7 @@ public final class DateFormats {
                 add(
                         ISO_NAMES.matcher(name).matches()
                                 ? new DateReader(iso)
-                                : new DateReader(pattern(pattern), new ZoneNameParser(pattern, DateFormats::pattern)));
+                                : new DateReader(pattern(pattern), new ZoneNameParser(pattern, this::pattern)));
             }
         }
     }
@@ -118,11 +135,14 @@ public final class DateFormats {
         return strict(builder.appendPattern("]]][XXX][X][VV]['['VV']']"));
     }
 
-    private static DateTimeFormatter pattern(String pattern) {
+    private static DateTimeFormatterBuilder plain(String pattern) {
+        return new DateTimeFormatterBuilder().appendPattern(pattern);
+    }
+
+    private DateTimeFormatter pattern(String pattern) {
         try {
             if (!pattern.isBlank() && !pattern.matches("[a-z]+(_[a-z]+)+")) {
-                return strict(
-                        new DateTimeFormatterBuilder().appendPattern(pattern).parseDefaulting(ChronoField.ERA, 1));
+                return strict(compiler.apply(pattern).parseDefaulting(ChronoField.ERA, 1));
             }
         } catch (IllegalArgumentException _) {
             // Refused below, like an unknown name.
@@ -132,6 +152,13 @@ public final class DateFormats {
 
     private static DateTimeFormatter strict(DateTimeFormatterBuilder builder) {
         return builder.toFormatter(LOCALE).withResolverStyle(ResolverStyle.STRICT);
+    }
+
+    /** The same as {@link #parse}, and far quicker for a text that is of no such form, since nothing is thrown. */
+    public Optional<Instant> tryParse(String text) {
+        boolean mayFit = readers.stream().anyMatch(reader -> reader.given(text).isPresent())
+                || (formats.size() > readers.size() && EPOCH.matcher(text).matches());
+        return mayFit ? parse(text) : Optional.empty();
     }
 
     public Optional<Instant> parse(String text) {

@@ -9,11 +9,13 @@ import java.util.regex.Pattern;
  * What the backslashes in a table of text show. PostgreSQL and MySQL write a tab, a line break, a backslash and NULL with one.
  *
  * @param firstEscape null if there is none
- * @param firstUnreadable likewise, of those escapes that the parser does not know, or would take for NULL
+ * @param firstUnreadable likewise, of MySQL's zero bytes, which cannot be told from PostgreSQL's octal codes
  * @param someAreText whether one begins no escape of theirs
  */
 record Backslashes(Cell firstEscape, Cell firstUnreadable, boolean hasNull, boolean someAreText) {
     static final String NULL = "\\N";
+
+    static final String ZERO = "\\000";
 
     private static final Pattern ESCAPE = Pattern.compile("\\\\(\\\\N|.|$)", Pattern.DOTALL);
 
@@ -33,7 +35,7 @@ record Backslashes(Cell firstEscape, Cell firstUnreadable, boolean hasNull, bool
                     boolean isCell = (found.start() == 0 || line.charAt(found.start() - 1) == delimiter)
                             && (found.end() == line.length() || line.charAt(found.end()) == delimiter);
                     boolean isNull = isCell && after.equals("N");
-                    boolean unreadable = after.equals("v") || after.equals("0") || (isCell && after.equals(NULL));
+                    boolean unreadable = after.equals("0") && !line.startsWith(ZERO, found.start());
                     var cell = new Cell(number, "a cell", found.group());
                     firstEscape = firstEscape == null ? cell : firstEscape;
                     firstUnreadable = firstUnreadable == null && unreadable ? cell : firstUnreadable;

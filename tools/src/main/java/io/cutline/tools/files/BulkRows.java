@@ -4,14 +4,17 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.cutline.tools.client.Json;
 import java.io.IOException;
 import java.util.Optional;
-import java.util.OptionalLong;
 
-/** JSON objects that are all documents or, if the first is an action, the lines of a bulk, or else all hits of a search. A mixture is refused. */
+/**
+ * JSON objects that are all documents or, if the first is an action, the lines of a bulk, or else all hits of a search. A mixture is refused.
+ * Each line gets its role before any option is applied to it.
+ */
 final class BulkRows implements Rows {
     private static final String REMEDY = "give --no-actions if every line is a document";
 
     private final Rows objects;
     private final Ids ids;
+    private final FileOptions options;
     private Form form = Form.UNKNOWN;
     private Optional<String> index = Optional.empty();
 
@@ -23,7 +26,8 @@ final class BulkRows implements Rows {
     }
 
     /** @param objects whose own ids are passed over */
-    BulkRows(Rows objects, Ids ids) {
+    BulkRows(Rows objects, Ids ids, FileOptions options) {
+        this.options = options;
         this.objects = objects;
         this.ids = ids;
     }
@@ -35,9 +39,12 @@ final class BulkRows implements Rows {
             return next;
         }
         Row row = next.get();
+        if (options.noActions) {
+            return Optional.of(asDocument(row));
+        }
         Optional<BulkAction> action = actionIn(row);
         Optional<BulkAction> hit = form != Form.DOCUMENTS && row instanceof Row.Document document
-                ? BulkAction.ofHit(document.source())
+                ? BulkAction.ofHit(document.source(), options.nulls)
                 : Optional.empty();
         if (form == Form.UNKNOWN) {
             form = action.isPresent() ? Form.BULK : hit.isPresent() ? Form.HITS : Form.DOCUMENTS;
@@ -59,10 +66,16 @@ final class BulkRows implements Rows {
             throw new Ambiguity("line %d is the action of a bulk, but the file does not begin with one; mend it, or %s"
                     .formatted(row.line(), REMEDY));
         }
-        return Optional.of(row instanceof Row.Document document ? withId(row.line(), document.source()) : row);
+        return Optional.of(asDocument(row));
     }
 
-    private static Optional<BulkAction> actionIn(Row row) {
+    private Row asDocument(Row row) throws IOException {
+        return row instanceof Row.Document document
+                ? withId(row.line(), JsonRows.withNulls(document.source(), options.nulls))
+                : row;
+    }
+
+    private static Optional<BulkAction> actionIn(Row row) throws IOException {
         return row instanceof Row.Document document ? BulkAction.of(document.source()) : Optional.empty();
     }
 
@@ -71,12 +84,14 @@ final class BulkRows implements Rows {
         if (action.verb().equals("delete")) {
             return toRow(line, action);
         }
-        Row body = objects.next()
-                .filter(row -> actionIn(row).isEmpty())
-                .orElseThrow(
-                        () -> new Ambiguity("line %d is the action of a bulk, but no document follows; mend it, or %s"
-                                .formatted(line, REMEDY)));
-        return body instanceof Row.Document document ? toRow(body.line(), action.withBody(document.source())) : body;
+        Optional<Row> body = objects.next();
+        if (body.isEmpty() || actionIn(body.get()).isPresent()) {
+            throw new Ambiguity(
+                    "line %d is the action of a bulk, but no document follows; mend it, or %s".formatted(line, REMEDY));
+        }
+        return body.get() instanceof Row.Document document
+                ? toRow(document.line(), action.withBody(document.source(), options.nulls))
+                : body.get();
     }
 
     private void requireOneIndex(long line, BulkAction action) throws Ambiguity {
@@ -93,17 +108,17 @@ final class BulkRows implements Rows {
 
     private Row toRow(long line, BulkAction action) throws Ambiguity {
         JsonNode id = action.metadata().path("_id");
-        if (id.isTextual() || id.isNumber()) {
+        if (id.isTextual()) {
             if (ids instanceof Ids.ByField) {
                 throw new Ambiguity("the action for line %d names an id of its own; leave out --id".formatted(line));
             }
-            return new Row.Document(line, id.asText(), action.source(), OptionalLong.empty(), Optional.of(action));
+            return Row.Document.of(line, id.asText(), action);
         } else if (action.metadata().hasNonNull("_id")
                 || !action.verb().matches("index|create")
                 || !action.conditions().isEmpty()) {
             throw new Ambiguity("the action for line %d needs an _id; mend it, or %s".formatted(line, REMEDY));
         }
-        return withId(line, action.body());
+        return withId(line, action.source().orElseThrow());
     }
 
     private Row withId(long line, String source) {

@@ -1,6 +1,8 @@
 package io.cutline.tools.files;
 
 import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -34,14 +36,19 @@ final class ColumnSurvey {
     private static final String NA = "NA";
 
     private final String name;
+    private final Optional<String> knownType;
+    private final boolean holdsArrays;
+    private final boolean hasDateFormat;
+    private final boolean mayHoldDates;
     private final Heading heading;
     private final String missing;
     private final NumbersSeen numbers;
     private final DatesSeen dates;
     private final Set<String> someWords = new HashSet<>();
-    private final Lookalikes oddDates = new Lookalikes(DateSpelling::mayBeDate);
+    private final Lookalikes oddDates = new Lookalikes(DateSigns::areIn);
     private final Lookalikes oddAmounts =
             new Lookalikes(AMOUNT.asMatchPredicate().or(SPACED.asMatchPredicate()));
+    private final Lookalikes arrays = new Lookalikes(ArrayCells::isArray);
     private long booleans;
     private long words;
     private boolean onlyCodes = true;
@@ -50,29 +57,52 @@ final class ColumnSurvey {
     private Cell firstWord;
     private Cell firstDumpedNull;
     private Cell firstNa;
+    private Cell firstOtherList;
 
-    /** @param missing what the file is known to write for no value. A cell that holds it all the same had quotes */
-    ColumnSurvey(String name, FileOptions options, String missing) {
+    /**
+     * @param knownType the one that the index or the user gives
+     * @param missing what the file is known to write for no value. A cell that holds it all the same had quotes
+     */
+    ColumnSurvey(String name, Optional<String> knownType, FileOptions options, String missing) {
         this.name = name;
+        this.knownType = knownType;
         this.heading = Heading.of(name);
         this.missing = missing;
         this.numbers = new NumbersSeen(options.decimal);
-        this.dates = new DatesSeen(options.dates);
+        Optional<FieldSpec> field = knownType.map(FieldSpec::of);
+        holdsArrays = field.filter(FieldSpec::isArray).isPresent();
+        hasDateFormat = options.dateFormatOf(name).isPresent();
+        Optional<DateSpelling> own = options.dateFormatOf(name)
+                .or(() -> field.flatMap(FieldSpec::format).map(DateSpelling::ofField));
+        mayHoldDates = field.map(FieldSpec::isDate).orElse(true);
+        this.dates = new DatesSeen(name, own, options.dateFormatsOfFile());
     }
 
     void add(long line, String spelled) {
+        hasCells = true;
+        if (!holdsArrays) {
+            addValue(line, spelled);
+            return;
+        }
+        Optional<List<String>> elements = ArrayCells.elementsOf(spelled);
+        firstOtherList = firstOtherList == null && elements.isEmpty() ? new Cell(line, name, spelled) : firstOtherList;
+        elements.orElse(List.of()).stream().filter(Objects::nonNull).forEach(element -> addValue(line, element));
+    }
+
+    private void addValue(long line, String spelled) {
         String text = spelled.strip();
         var cell = new Cell(line, name, text);
-        hasCells = true;
         hasProse |= spelled.length() > Proposal.LONGEST_KEYWORD;
         if (text.isEmpty()) {
             return;
         }
         if (!Character.isLetter(text.charAt(0)) && !ADDRESS.matcher(text).matches() && numbers.add(cell)) {
-            dates.addNumber(cell);
+            if (mayHoldDates) {
+                dates.addNumber(cell);
+            }
         } else if (BOOLEAN.matcher(text).matches()) {
             booleans++;
-        } else if (!dates.add(cell)) {
+        } else if (!mayHoldDates || !dates.add(cell)) {
             words++;
             firstWord = firstWord == null ? cell : firstWord;
             firstDumpedNull = firstDumpedNull == null && DUMPED_NULLS.contains(text) ? cell : firstDumpedNull;
@@ -80,6 +110,7 @@ final class ColumnSurvey {
             onlyCodes = onlyCodes && CODE.matcher(text).matches();
             oddAmounts.add(cell);
             oddDates.add(cell);
+            arrays.add(cell);
             if (someWords.size() <= Lookalikes.FEW_WORDS) {
                 someWords.add(text);
             }
@@ -88,7 +119,7 @@ final class ColumnSurvey {
 
     /** Whether its name may be its first value, in a file with no header. A year often heads a column of numbers. */
     boolean isNamedLikeItsCells() {
-        var first = new ColumnSurvey(name, new FileOptions(), "");
+        var first = new ColumnSurvey(name, Optional.empty(), new FileOptions(), "");
         first.add(0, name);
         return (first.dates.count() > 0 && dates.count() > 0)
                 || (first.booleans > 0 && booleans > 0 && name.length() > 1)
@@ -110,22 +141,48 @@ final class ColumnSurvey {
         return numbers;
     }
 
-    /** See {@link NumbersSeen#mark} for the marks. */
-    CsvColumn settle(Optional<String> knownType, DecimalMark usual, Optional<DecimalMark> ofFile) throws Ambiguity {
+    DatesSeen dates() {
+        return dates;
+    }
+
+    /** The one reader of all its cells. See {@link NumbersSeen#mark} for the marks. */
+    CsvColumn settle(DecimalMark usual, Optional<DecimalMark> ofFile) throws Ambiguity {
+        if (firstOtherList != null) {
+            throw new Ambiguity(firstOtherList
+                    + ", which may be one value or several; write an array as {a,b}, and a lone value as {\"a,b\"}");
+        }
         String type = knownType.isPresent() ? knownType.get() : guess(usual, ofFile);
-        return switch (type) {
-            case "boolean" -> CsvColumn.ofBooleans(name);
-            case "date", "date_nanos" -> CsvColumn.ofDates(name, type, dates.spellings());
-            default ->
-                NUMBER_TYPES.contains(RemoteIndex.inMapping(type))
-                        ? CsvColumn.ofNumbers(name, type, numbers.mark(usual, ofFile))
-                        : CsvColumn.ofText(type);
-        };
+        FieldSpec field = FieldSpec.of(type);
+        // A few such cells are bad ones, which only reject their lines.
+        if (field.isDate()
+                && words >= dates.count() + numbers.count()
+                && oddDates.first().isPresent()) {
+            throw unreadDate(oddDates.first().get());
+        }
+        CsvColumn values;
+        if (field.format().isPresent()) {
+            values = CsvColumn.ofFormattedDates(
+                    name, type, dates.spelling(), field.format().get());
+        } else if (field.isDate()) {
+            values = CsvColumn.ofDates(name, type, dates.spelling());
+        } else if (NUMBER_TYPES.contains(field.name())) {
+            values = CsvColumn.ofNumbers(name, type, numbers.mark(usual, ofFile));
+        } else {
+            values = field.name().equals("boolean") ? CsvColumn.ofBooleans(name, type) : CsvColumn.ofText(type);
+        }
+        return holdsArrays ? values.asArray(name) : values;
     }
 
     private String guess(DecimalMark usual, Optional<DecimalMark> ofFile) throws Ambiguity {
         long values = numbers.count() + dates.count();
-        if (words == 0 && booleans == 0 && values > 0) {
+        if (hasDateFormat) {
+            if (firstWord != null) {
+                throw new Ambiguity(
+                        firstWord
+                                + ", which its --date-format does not read as one instant; mend either, or give it to --null if it stands for no value");
+            }
+            return dates.type();
+        } else if (words == 0 && booleans == 0 && values > 0) {
             return dates.count() > 0 || dates.areSerialDays(heading)
                     ? dates.type()
                     : numbers.type(numbers.mark(usual, ofFile), heading);
@@ -136,9 +193,11 @@ final class ColumnSurvey {
         } else if (firstNa != null) {
             throw missingOrText(firstNa, "as R writes a missing value");
         } else if (oddDates.first().isPresent()) {
-            Cell date = oddDates.first().get();
-            throw new Ambiguity("%s, a date in no usual form; give its pattern to --date-format, or give %s"
-                    .formatted(date, date.asText()));
+            throw unreadDate(oddDates.first().get());
+        } else if (arrays.first().isPresent()) {
+            Cell array = arrays.first().get();
+            throw new Ambiguity("%s, which may be an array; give --type '%s=keyword[]' or another array, or %s"
+                    .formatted(array, name, array.asText()));
         } else if (oddAmounts.first().isPresent()) {
             Cell amount = oddAmounts.first().get();
             throw new Ambiguity(
@@ -150,6 +209,12 @@ final class ColumnSurvey {
             throw missingOrText(firstWord, "among " + (dates.count() > 0 ? "dates" : "numbers"));
         }
         return hasProse ? "text" : "keyword";
+    }
+
+    private static Ambiguity unreadDate(Cell date) {
+        return new Ambiguity(
+                "%s, a date in no usual form, or one whose zone needs an offset; give its pattern to --date-format, or give %s"
+                        .formatted(date, date.asText()));
     }
 
     static Ambiguity missingOrText(Cell cell, String where) {

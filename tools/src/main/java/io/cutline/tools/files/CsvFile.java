@@ -4,10 +4,13 @@ import io.cutline.tools.client.Json;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** A table of text, whose every row has been seen before any is given a type. */
 final class CsvFile implements DataFile {
@@ -15,6 +18,10 @@ final class CsvFile implements DataFile {
     private final FileOptions options;
     private final Map<String, String> known;
     private final Map<String, CsvColumn> columns = new LinkedHashMap<>();
+
+    /** The columns that the index fills from another of the file's, with that other. {@code COPY} writes both. */
+    private final Map<String, String> subFields = new HashMap<>();
+
     private Optional<CsvLines.Line> repeatedHeader = Optional.empty();
 
     CsvFile(CsvLayout layout, FileOptions options, Optional<Index> index) throws IOException {
@@ -40,11 +47,14 @@ final class CsvFile implements DataFile {
                 .toList();
         List<String> doubts = new ArrayList<>();
         surveys.forEach((name, survey) -> {
+            if (subFields.containsKey(name)) {
+                columns.put(name, CsvColumn.leftOut(known.get(name)));
+                return;
+            }
             try {
                 columns.put(
                         name,
                         survey.settle(
-                                Optional.ofNullable(known.get(name)),
                                 layout.delimiter() == ';' ? DecimalMark.COMMA : DecimalMark.POINT,
                                 proven.size() == 1 ? Optional.of(proven.getFirst()) : Optional.empty()));
             } catch (Ambiguity e) {
@@ -54,6 +64,9 @@ final class CsvFile implements DataFile {
                 columns.put(name, CsvColumn.ofText("keyword"));
             }
         });
+        if (doubts.isEmpty() && surveys.values().stream().anyMatch(ColumnSurvey::hasCells)) {
+            options.dates.forEach(option -> doubtAbout(option, surveys).ifPresent(doubts::add));
+        }
         repeatedHeader
                 .filter(line -> columns.keySet().containsAll(line.cells().keySet()))
                 .filter(line -> CsvRows.row(line, columns, new Ids.ByLine("")) instanceof Row.Document)
@@ -71,12 +84,47 @@ final class CsvFile implements DataFile {
         }
     }
 
+    /** A format must serve some column. Several may share a unit to count by only if their numbers are of one size. */
+    private Optional<String> doubtAbout(DateOption option, Map<String, ColumnSurvey> surveys) {
+        List<String> served = columns.keySet().stream()
+                .filter(name -> FieldSpec.of(columns.get(name).type()).isDate())
+                .filter(name -> option.column()
+                        .map(own -> own.equals(name)
+                                && options.dateFormatOf(name).orElseThrow().equals(option.spelling()))
+                        .orElseGet(
+                                () -> surveys.get(name).dates().givenThatFit().contains(option.spelling())))
+                .toList();
+        if (served.isEmpty()) {
+            return Optional.of(option.doesNothing());
+        }
+        long sizes = served.stream()
+                .map(name -> surveys.get(name).dates().mostDigits())
+                .distinct()
+                .count();
+        return option.spelling().countsUnits() && sizes > 1
+                ? Optional.of("the dates in %s may count different units; give each its own, as in %s"
+                        .formatted(
+                                String.join(" and ", served),
+                                DateOption.naming(
+                                        served.getFirst(), option.spelling().pattern())))
+                : Optional.empty();
+    }
+
     private Map<String, ColumnSurvey> survey() throws IOException {
         Map<String, ColumnSurvey> surveys = new LinkedHashMap<>();
-        var totals = new Totals(name -> surveys.get(name).numbers());
+        Totals totals;
         try (CsvLines lines = lines()) {
-            lines.names().forEach(name -> surveys.put(name, new ColumnSurvey(name, options, layout.missing())));
+            totals = new Totals(lines.names(), name -> surveys.get(name).numbers());
+            lines.names()
+                    .forEach(name -> surveys.put(
+                            name,
+                            new ColumnSurvey(name, Optional.ofNullable(known.get(name)), options, layout.missing())));
+            surveys.keySet()
+                    .forEach(name -> parentOf(name)
+                            .filter(surveys::containsKey)
+                            .ifPresent(parent -> subFields.put(name, parent)));
             for (var line = lines.next(); line.isPresent(); line = lines.next()) {
+                requireSubFieldsAgree(line.get());
                 for (var cell : line.get().cells().entrySet()) {
                     surveys.get(cell.getKey()).add(line.get().number(), cell.getValue());
                 }
@@ -90,6 +138,31 @@ final class CsvFile implements DataFile {
         totals.end();
         surveys.computeIfPresent(CsvLines.ROW_LABEL, (_, labels) -> labels.hasCells() ? labels : null);
         return surveys;
+    }
+
+    private Optional<String> parentOf(String name) {
+        String outer = name.substring(0, Math.max(0, name.lastIndexOf('.')));
+        return Optional.of(outer)
+                .filter(_ -> known.containsKey(name)
+                        && known.containsKey(outer)
+                        && !known.get(outer).matches("nested|object"));
+    }
+
+    /** Only text is sure to be spelled alike in both. */
+    private void requireSubFieldsAgree(CsvLines.Line line) throws Ambiguity {
+        for (var each : subFields.entrySet()) {
+            String own = line.cells().get(each.getKey());
+            String parent = line.cells().get(each.getValue());
+            if (own != null
+                    && !own.equals(parent)
+                    && (parent == null
+                            || Stream.of(each.getKey(), each.getValue())
+                                    .allMatch(name ->
+                                            known.get(name).matches("keyword|wildcard|text|match_only_text")))) {
+                throw new Ambiguity("%s, which the index fills from %s, and that has another value; take the column out"
+                        .formatted(new Cell(line.number(), each.getKey(), own), each.getValue()));
+            }
+        }
     }
 
     private void requireNoValueAsName(Map<String, ColumnSurvey> surveys) throws Ambiguity {
@@ -126,7 +199,7 @@ final class CsvFile implements DataFile {
     }
 
     @Override
-    public Map<String, String> columnTypes() throws IOException {
+    public Map<String, String> columnTypes(Predicate<String> isSettled) throws IOException {
         return new Proposal(types(), Map.of(), options::isLeftUnmapped).types();
     }
 

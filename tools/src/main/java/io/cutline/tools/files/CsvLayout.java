@@ -141,7 +141,7 @@ record CsvLayout(
                 .setNullString(missing);
         return (quoted ? format.setQuoteMode(QuoteMode.ALL_NON_NULL) : format.setQuote(null))
                 .get()
-                .parse(textFromHeader());
+                .parse(escaped ? new RareEscapes(textFromHeader()) : textFromHeader());
     }
 
     /** Whether each of the first rows has one cell more than the header, as when only they end with a delimiter. */
@@ -224,9 +224,10 @@ record CsvLayout(
 
     /** Where spaces part the cells, several are as one. */
     List<String> cellsOf(CSVRecord row) {
-        return delimiter == ' ' && missing.isEmpty()
+        List<String> cells = delimiter == ' ' && missing.isEmpty()
                 ? row.stream().filter(Objects::nonNull).toList()
                 : Arrays.asList(row.values());
+        return escaped ? cells.stream().map(RareEscapes::restored).toList() : cells;
     }
 
     /** How many cells the first rows have, as far as they can be parsed. */

@@ -1,5 +1,6 @@
 package io.cutline.tools.files;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutline.tools.client.Json;
 import java.io.IOException;
@@ -21,6 +22,7 @@ record CsvRows(CsvLines lines, Map<String, CsvColumn> columns, Ids ids) implemen
             ObjectNode source = Json.MAPPER.createObjectNode();
             line.cells()
                     .forEach((name, cell) -> source.set(name, columns.get(name).toJson(cell)));
+            source.removeIf(JsonNode::isMissingNode);
             String text = source.toString();
             return new Row.Document(line.number(), ids.of(line.number(), () -> Json.parse(text)), text);
         } catch (IllegalArgumentException e) {

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /** A file of any format that {@code load} takes. */
 interface DataFile {
@@ -14,10 +15,12 @@ interface DataFile {
 
     Rows open(Ids ids) throws IOException;
 
-    /** The types of its columns that an index cannot tell from their first values. */
-    default Map<String, String> columnTypes() throws IOException {
-        return Map.of();
-    }
+    /**
+     * The types of its columns that a dynamic index cannot tell from their first values.
+     *
+     * @param isSettled whether the index or the user has a rule for a field's strings, so that nothing need be asked about them
+     */
+    Map<String, String> columnTypes(Predicate<String> isSettled) throws IOException;
 
     /** @param isDynamic whether it maps the fields that it lacks */
     record Index(Map<String, String> types, boolean isDynamic) {}
@@ -43,10 +46,10 @@ interface DataFile {
             }
             int first = text.firstMark();
             if (first == '[') {
-                return ofJson(ids -> new JsonArrayRows(text, ids, options.nulls), options);
+                return ofJson(ids -> new JsonArrayRows(text, ids), options);
             } else if (first == '{' || ending.contains("json")) {
                 JsonTable.requireNone(text);
-                return ofJson(ids -> new JsonRows(text, ids, options.nulls), options);
+                return ofJson(ids -> new JsonRows(text, ids), options);
             }
         }
         CsvLayout layout = CsvLayout.of(text, options, ending.equals("tsv") ? '\t' : ',');
@@ -55,8 +58,7 @@ interface DataFile {
 
     private static DataFile ofJson(Opener objects, FileOptions options) throws IOException {
         options.requireNoneForCells("JSON", true);
-        return new Typed(
-                options.noActions ? objects : ids -> new BulkRows(objects.open(new Ids.ByLine("")), ids), options);
+        return new Typed(ids -> new BulkRows(objects.open(new Ids.ByLine("")), ids, options), options);
     }
 
     interface Opener {
@@ -67,11 +69,22 @@ interface DataFile {
     record Typed(Opener opener, FileOptions options) implements DataFile {
         @Override
         public Proposal propose() throws IOException {
+            return survey(options.types, options::isLeftUnmapped);
+        }
+
+        @Override
+        public Map<String, String> columnTypes(Predicate<String> isSettled) throws IOException {
+            return survey(Map.of(), isSettled.or(options::isLeftUnmapped)).typesOfStrings();
+        }
+
+        private Proposal survey(Map<String, String> chosen, Predicate<String> isLeftOut) throws IOException {
             try (Rows rows = open(new Ids.ByLine(""))) {
-                var proposal = new Proposal(rows.declaredTypes(), options.types, options::isLeftUnmapped);
+                var proposal = new Proposal(rows.declaredTypes(), chosen, isLeftOut);
                 for (var row = rows.next(); row.isPresent(); row = rows.next()) {
                     if (row.get() instanceof Row.Document document) {
-                        proposal.show(document.line(), Json.parseExactly(document.source()));
+                        for (String source : document.documents()) {
+                            proposal.show(document.line(), Json.parseExactly(source));
+                        }
                     }
                 }
                 return proposal;

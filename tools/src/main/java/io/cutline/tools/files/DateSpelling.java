@@ -1,179 +1,158 @@
 package io.cutline.tools.files;
 
-import java.text.Format;
-import java.text.ParsePosition;
+import io.cutline.core.CutlineException;
+import io.cutline.core.data.Type;
+import io.cutline.core.date.DateFormats;
+import io.cutline.core.expr.value.TextFormat;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
-import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatterBuilder;
-import java.time.format.ResolverStyle;
 import java.time.temporal.ChronoField;
-import java.time.temporal.TemporalAccessor;
-import java.time.temporal.TemporalQueries;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.function.LongFunction;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
- * One way to write a day, with or without a time.
+ * One way to write a day, with or without a time. What a cell means is for the nodes' own {@link DateFormats} to say.
  *
- * @param toIso gives ISO 8601, or nothing for a cell that is not spelled this way
+ * @param reader gives nothing for a cell that is not spelled this way, or that may mean several instants
  */
-record DateSpelling(String pattern, Function<String, Optional<String>> toIso) {
-    private static final Pattern ISO_8601 =
-            Pattern.compile("\\d{4}-\\d\\d-\\d\\d(T\\d\\d:\\d\\d(:\\d\\d(\\.\\d{1,9})?)?(Z|[-+]\\d\\d(:\\d\\d)?)?)?");
-    private static final Pattern COUNT = Pattern.compile("-?\\d{1,15}");
-
-    private static final int LONGEST_DATE = 80;
-
-    /** With a year of four digits, in any language, and perhaps with a weekday and a time. */
-    private static final Pattern WITH_A_YEAR = Pattern.compile(
-            "(\\p{L}{2,12}\\.?,? )?((DAY_(DAY|MONTH)|MONTH_DAY)_YEAR|YEAR_(DAY|MONTH)_DAY[.\u65e5]?)(\\D{1,5}\\d\\d?[:.]\\d\\d.*)?"
-                    .replace("DAY", "[0-3]?\\d")
-                    .replace("MONTH", "\\p{L}{3,12}")
-                    .replace("YEAR", "(19|20)\\d\\d")
-                    .replace("_", "[-/., \u5e74\u6708]{1,2}"));
-
-    /** An English month beside a number, a day in digits beside a time, or ISO 8601's short form. */
-    private static final Pattern SIGNS_OF_A_DATE = Pattern.compile(
-            "(?i)\\d(st|nd|rd|th)?[-/., ]{0,2}(of )?MONTH(?!\\p{L})|(?<!\\p{L})MONTH[-/., ]{1,3}\\d|DAY.*TIME|TIME.*DAY|^\\d{8}T\\d{4}"
-                    .replace(
-                            "MONTH",
-                            "(jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?|sep(t|tember)?|oct(ober)?|(nov|dec)(ember)?)")
-                    .replace("DAY", "(?<![\\d.])\\d{1,4}[-/.]\\d\\d?[-/.]\\d{2,4}(?![\\d.])")
-                    .replace("TIME", "\\d:\\d\\d"));
-
+record DateSpelling(String pattern, Function<String, Optional<Instant>> reader) {
     static final String SERIAL_DAY = "serial_day";
+
+    private static final Pattern ISO_8601 = Pattern.compile(
+            "\\d{4}-\\d\\d-\\d\\d([T ]\\d\\d:\\d\\d(:\\d\\d(\\.\\d{1,9})?)?(Z|[-+]\\d\\d(:?\\d\\d)?)?)?");
+
+    /** An old offset has seconds, and a zone can take the first or the last instant of a field into another year. */
+    private static final Pattern COPIED =
+            Pattern.compile("1?\\d{4}-\\d\\d-\\d\\d \\d\\d:\\d\\d:\\d\\d(\\.\\d{1,6})?[-+]\\d\\d(:\\d\\d){0,2}( BC)?");
 
     /** From April 1900, since spreadsheets disagree on that February. */
     private static final Pattern DAYS = Pattern.compile("[1-9]\\d{2,6}([.,]\\d{1,20})?");
 
-    private static final LocalDate DAY_ZERO = LocalDate.of(1899, 12, 30);
+    private static final Instant DAY_ZERO =
+            LocalDate.of(1899, 12, 30).atStartOfDay(ZoneOffset.UTC).toInstant();
 
     /** Two digits are a year from this one on, as in PostgreSQL. */
     private static final int FIRST_SHORT_YEAR = 1970;
 
-    /** It goes by the form alone, so that 30 February is refused as a date, and does not make its column text. */
-    static final DateSpelling ISO = new DateSpelling(
-            "yyyy-MM-dd", cell -> Optional.of(cell.replace(' ', 'T')).filter(DateSpelling::isIso));
+    /** As milliseconds these are the years 2001 to 2286, and no other way to write a time has so many. */
+    private static final Pattern SURELY_MILLISECONDS = Pattern.compile("\\d{13}");
 
-    static final DateSpelling DIGITS = of("yyyyMMdd");
-    static final DateSpelling MILLISECONDS = of("epoch_millis");
-
-    /** Those that are tried if the user names none. */
-    static final List<DateSpelling> USUAL = Stream.of(
-                    "yyyy-M-d",
-                    "yyyy/M/d",
-                    "d.M.yyyy",
-                    "d/M/yyyy",
-                    "M/d/yyyy",
-                    "d-M-yyyy",
-                    "M-d-yyyy",
-                    "d [MMMM][MMM] yyyy",
-                    "d-MMM-yyyy",
-                    "[MMMM][MMM] d, yyyy",
-                    "d/M/yy",
-                    "M/d/yy",
-                    "dd.MM.yy",
-                    "d-MMM-yy")
-            .map(DateSpelling::of)
+    /** Those that a column of dates is tried by, if the user names none that fits. */
+    static final List<DateSpelling> USUAL = Stream.concat(
+                    Stream.of(
+                                    "yyyy-M-d",
+                                    "yyyy/M/d",
+                                    "d.M.yyyy",
+                                    "d/M/yyyy",
+                                    "M/d/yyyy",
+                                    "d-M-yyyy",
+                                    "M-d-yyyy",
+                                    "d [MMMM][MMM] yyyy",
+                                    "d-MMM-yyyy",
+                                    "[MMMM][MMM] d, yyyy",
+                                    "d/M/yy",
+                                    "M/d/yy",
+                                    "dd.MM.yy",
+                                    "d-MMM-yy",
+                                    "yyyyMMdd")
+                            .map(DateSpelling::of),
+                    Stream.of(of("epoch_millis").onlyFor(SURELY_MILLISECONDS)))
             .toList();
 
-    /** Whether the text looks like a date in some spelling, known or not. That only decides whether the user is asked. */
-    static boolean mayBeDate(String text) {
-        return text.length() <= LONGEST_DATE
-                && text.chars().anyMatch(Character::isDigit)
-                && (WITH_A_YEAR.matcher(text).matches()
-                        || SIGNS_OF_A_DATE.matcher(text).find());
-    }
-
+    /** With a T or a space. It goes by the form alone, so that 30 February is refused as a date, and does not make its column text. */
     static boolean isIso(String text) {
         return ISO_8601.matcher(text).matches();
     }
 
-    static DateSpelling of(String pattern) {
-        return switch (pattern) {
-            case "epoch_millis" -> counting(pattern, Instant::ofEpochMilli);
-            case "epoch_second" -> counting(pattern, Instant::ofEpochSecond);
-            case SERIAL_DAY ->
-                new DateSpelling(
-                        pattern,
-                        cell -> Optional.of(cell)
-                                .filter(DAYS.asMatchPredicate())
-                                .map(DateSpelling::serialDay));
-            default -> {
-                Format fullDay = format(pattern, "H", "[ ][XXX][X]['UTC']");
-                Format halfDay = format(pattern, "h", "[ ]a");
-                yield new DateSpelling(pattern, cell -> parse(fullDay, cell).or(() -> parse(halfDay, cell)));
-            }
-        };
+    /** Whether it is in ISO 8601, or as {@code COPY} writes a time. Those have one meaning. */
+    static boolean isStandard(String text) {
+        return isIso(text) || COPIED.matcher(text).matches();
     }
 
-    private static DateSpelling counting(String name, LongFunction<Instant> instant) {
-        return new DateSpelling(
-                name,
-                cell -> Optional.of(cell)
-                        .filter(COUNT.asMatchPredicate())
-                        .map(count -> instant.apply(Long.parseLong(count)).toString()));
+    static Optional<Instant> readStandard(String text) {
+        if (isIso(text)) {
+            return DateFormats.ISO.tryParse(text.replace(' ', 'T'));
+        }
+        try {
+            return Optional.of(text)
+                    .filter(COPIED.asMatchPredicate())
+                    .map(time ->
+                            Instant.EPOCH.plus((Long) TextFormat.parse(Type.TIMESTAMPTZ, time), ChronoUnit.MICROS));
+        } catch (CutlineException _) {
+            return Optional.empty();
+        }
+    }
+
+    /** As {@code --date-format} takes it: letters may have either case, and a time may follow a day. */
+    static DateSpelling of(String pattern) {
+        if (pattern.equals(SERIAL_DAY)) {
+            return new DateSpelling(pattern, cell -> Optional.of(serialDay(cell))).onlyFor(DAYS);
+        }
+        if (pattern.replaceAll("'[^']*'", "").matches(".*[Hhk].*[zv].*")) {
+            // It has its time, and is compiled in pieces around the name of its zone.
+            return new DateSpelling(pattern, new DateFormats(pattern, DateSpelling::anyCase)::tryParse);
+        }
+        var fullDay = new DateFormats(pattern, day -> withTime(day, "H", "[ ][XXX][X]['UTC']"));
+        var halfDay = new DateFormats(pattern, day -> withTime(day, "h", "[ ]a"));
+        return new DateSpelling(pattern, cell -> fullDay.tryParse(cell).or(() -> halfDay.tryParse(cell)));
+    }
+
+    /** Just as a field with that format reads its values. */
+    static DateSpelling ofField(String format) {
+        return new DateSpelling(format, new DateFormats(format)::tryParse);
+    }
+
+    private DateSpelling onlyFor(Pattern form) {
+        return new DateSpelling(pattern, cell -> form.matcher(cell).matches() ? reader.apply(cell) : Optional.empty());
     }
 
     /** A spreadsheet saves too few places for anything finer than a second. */
-    private static String serialDay(String cell) {
+    private static Instant serialDay(String cell) {
         double days = Double.parseDouble(cell.replace(',', '.'));
-        var time = DAY_ZERO.atStartOfDay()
-                .plusSeconds(Math.round(days * Duration.ofDays(1).toSeconds()));
-        return days == Math.floor(days)
-                ? time.toLocalDate().toString()
-                : time.toInstant(ZoneOffset.UTC).toString();
+        return DAY_ZERO.plusSeconds(Math.round(days * Duration.ofDays(1).toSeconds()));
     }
 
-    private static Format format(String day, String hour, String ending) {
+    private static DateTimeFormatterBuilder anyCase(String pattern) {
         var format = new DateTimeFormatterBuilder().parseCaseInsensitive();
-        for (String piece : day.splitWithDelimiters("y+", -1)) {
+        for (String piece : pattern.splitWithDelimiters("'[^']*'|y+", -1)) {
             if (piece.equals("yy")) {
                 format.appendValueReduced(ChronoField.YEAR, 2, 2, FIRST_SHORT_YEAR);
             } else {
-                // A strict parser takes a year of the era only together with an era.
-                format.appendPattern(piece.replace('y', 'u'));
+                format.appendPattern(piece);
             }
         }
-        return format.appendPattern("[[,][ ]['T']" + hour + ":mm[:ss")
+        return format;
+    }
+
+    private static DateTimeFormatterBuilder withTime(String day, String hour, String ending) {
+        return anyCase(day)
+                .appendPattern("[[,][ ]['T']" + hour + ":mm[:ss")
                 .appendFraction(ChronoField.NANO_OF_SECOND, 0, 9, true)
-                .appendPattern("]" + ending + "]")
-                .toFormatter(Locale.ENGLISH)
-                .withResolverStyle(ResolverStyle.STRICT)
-                .toFormat();
+                .appendPattern("]" + ending + "]");
     }
 
-    private static Optional<String> parse(Format format, String cell) {
-        var position = new ParsePosition(0);
-        if (!(format.parseObject(cell, position) instanceof TemporalAccessor parts)
-                || position.getIndex() < cell.length()) {
-            return Optional.empty();
-        }
-        LocalDate day = parts.query(TemporalQueries.localDate());
-        LocalTime time = parts.query(TemporalQueries.localTime());
-        if (day == null || (time == null && parts.isSupported(ChronoField.MINUTE_OF_HOUR))) {
-            return Optional.empty();
-        }
-        var zone = Optional.ofNullable(parts.query(TemporalQueries.zone())).orElse(ZoneOffset.UTC);
-        return Optional.of(
-                time == null
-                        ? day.toString()
-                        : day.atTime(time).atZone(zone).toInstant().toString());
+    Optional<Instant> read(String cell) {
+        return reader.apply(cell).filter(DateFormats::fitsAField);
     }
 
-    Optional<String> read(String cell) {
-        return toIso.apply(cell);
+    boolean countsUnits() {
+        return pattern.startsWith("epoch_") || pattern.equals(SERIAL_DAY);
     }
 
     boolean lacksCentury() {
-        return !pattern.contains("yyyy");
+        return !countsUnits() && !pattern.contains("yyyy");
+    }
+
+    /** Whether they differ only in the order of their parts, or in the unit that they count. */
+    boolean isLike(DateSpelling other) {
+        return (countsUnits() && other.countsUnits())
+                || pattern.replaceAll("[dMy]", "").equals(other.pattern.replaceAll("[dMy]", ""));
     }
 }

@@ -1,21 +1,22 @@
 package io.cutline.tools.files;
 
+import java.time.Instant;
+import java.time.temporal.ChronoField;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
-/** What the dates in one column of CSV say of how they are spelled. */
+/**
+ * Finds the one spelling of the dates in a column of CSV. A spelling drops out at the first date that it does not read. Those in ISO 8601
+ * may stand among any others, since they have one meaning, unless the spelling gives them another.
+ */
 final class DatesSeen {
     /** Spares other text the parsers. */
-    private static final Pattern MAY_BE_USUAL = Pattern.compile("(?i)PART[-/. ]PART[-/., ] ?\\d\\d"
+    private static final Pattern MAY_BE_USUAL = Pattern.compile("(?i)PART[-/. ]PART[-/., ] ?\\d\\d|\\d{8}(\\d{5})?$"
             .replace("PART", "(?:\\d{1,4}+|(?:jan|feb|ma[ry]|apr|ju[nl]|aug|sep|oct|nov|dec)[a-z]*+)"));
-
-    private static final Pattern DIGITS = Pattern.compile("-?\\d+");
-    private static final Pattern DAY_IN_DIGITS = Pattern.compile("[12]\\d{3}(0[1-9]|1[0-2])[0-3]\\d");
-
-    /** As milliseconds these are the years 2001 to 2286, and no other way to write a time has so many. */
-    private static final int DIGITS_OF_MILLISECONDS = 13;
 
     /** The years 1927 to 2064. */
     private static final Pattern SERIAL_DAY = Pattern.compile("[1-5]\\d{4}([.,]\\d+)?");
@@ -23,58 +24,140 @@ final class DatesSeen {
     /** The years 1982 to 2036. */
     private static final Pattern RECENT_SERIAL_DAY = Pattern.compile("[34]\\d{4}");
 
-    private final List<DateSpelling> given;
-    private List<DateSpelling> fitting = DateSpelling.USUAL;
+    /** A spelling, and how it has fared. */
+    private static final class Candidate {
+        final DateSpelling spelling;
+        boolean hasRead;
+        Cell firstMiss;
+        Cell firstIsoLeftOver;
+        boolean differsFromIso;
+
+        /** Of every instant that it has read, so that two which agree are no ambiguity. */
+        long digest;
+
+        Candidate(DateSpelling spelling) {
+            this.spelling = spelling;
+        }
+
+        boolean fits() {
+            return hasRead && firstMiss == null && !(differsFromIso && firstIsoLeftOver != null);
+        }
+    }
+
+    private final String column;
+
+    /** Whether the one that is given is this column's own, so that no other may serve. */
+    private final boolean isDecreed;
+
+    private final List<Candidate> given;
+    private final List<Candidate> usual = candidates(DateSpelling.USUAL);
+    private final List<Candidate> all;
     private long count;
+    private Cell firstIso;
     private Cell firstNotIso;
-    private Cell firstDayInDigits;
-    private Cell firstOtherNumber;
-    private boolean hasMilliseconds;
+
+    /** Of those that have the form of ISO 8601. Unless all have a month in the day's place, it is only a bad cell. */
+    private Cell firstWithoutMonth;
+
+    private boolean mayHaveDayFirst = true;
+    private Cell firstNumber;
+    private int mostDigits;
     private boolean onlySerialDays = true;
     private boolean hasRecentSerialDay;
     private boolean hasMicroseconds;
 
-    DatesSeen(List<DateSpelling> given) {
-        this.given = given;
+    /**
+     * @param own the spelling that the user or the index gives to this column
+     * @param ofFile those that the user gives to no column in particular
+     */
+    DatesSeen(String column, Optional<DateSpelling> own, List<DateSpelling> ofFile) {
+        this.column = column;
+        isDecreed = own.isPresent();
+        given = candidates(own.map(List::of).orElse(ofFile));
+        all = Stream.concat(given.stream(), usual.stream()).toList();
+    }
+
+    private static List<Candidate> candidates(List<DateSpelling> spellings) {
+        return spellings.stream().map(Candidate::new).toList();
     }
 
     /** False if the cell, which is no number, is no date either. */
     boolean add(Cell cell) {
-        String text = cell.text();
-        hasMicroseconds = hasMicroseconds || Digits.isFinerThanMilliseconds(text);
-        boolean usual = MAY_BE_USUAL.matcher(text).lookingAt();
-        if ((usual && DateSpelling.ISO.read(text).isPresent())
-                || (!given.isEmpty() && !thatRead(text, given).isEmpty())) {
-            count++;
-            return true;
-        } else if (!usual) {
-            return false;
+        boolean isDate = DateSpelling.isStandard(cell.text()) ? addIso(cell) : addOther(cell, false);
+        hasMicroseconds |= isDate && Digits.isFinerThanMilliseconds(cell.text());
+        count += isDate ? 1 : 0;
+        return isDate;
+    }
+
+    private boolean addIso(Cell cell) {
+        firstIso = firstIso == null ? cell : firstIso;
+        int yearEnd = cell.text().indexOf('-');
+        mayHaveDayFirst = mayHaveDayFirst && isMonth(cell.text(), yearEnd + "-dd-".length());
+        if (mayHaveDayFirst && firstWithoutMonth == null && !isMonth(cell.text(), yearEnd + 1)) {
+            firstWithoutMonth = cell;
         }
-        List<DateSpelling> left = thatRead(text, fitting);
-        if (left.isEmpty() && thatRead(text, DateSpelling.USUAL).isEmpty()) {
-            return false;
+        for (Candidate each : given) {
+            Optional<Instant> read = each.firstMiss == null ? each.spelling.read(cell.text()) : Optional.empty();
+            if (read.isPresent()) {
+                note(each, read.get());
+                each.differsFromIso |= !read.equals(DateSpelling.readStandard(cell.text()));
+            } else if (each.firstIsoLeftOver == null
+                    && DateSpelling.readStandard(cell.text()).isPresent()) {
+                each.firstIsoLeftOver = cell;
+            }
         }
-        firstNotIso = firstNotIso == null || (left.isEmpty() && !fitting.isEmpty()) ? cell : firstNotIso;
-        fitting = left;
-        count++;
         return true;
     }
 
-    private static List<DateSpelling> thatRead(String text, List<DateSpelling> spellings) {
-        return spellings.stream().filter(each -> each.read(text).isPresent()).toList();
+    private static boolean isMonth(String text, int at) {
+        return ChronoField.MONTH_OF_YEAR.range().isValidValue(Integer.parseInt(text, at, at + 2, 10));
+    }
+
+    /** @param counts whether it tells against the spellings that do not read it even if none does. A word is only a bad cell */
+    private boolean addOther(Cell cell, boolean counts) {
+        String text = cell.text();
+        boolean mayBeUsual = MAY_BE_USUAL.matcher(text).lookingAt();
+        if (!mayBeUsual && given.isEmpty() && !counts) {
+            return false;
+        }
+        List<Candidate> missing = new ArrayList<>();
+        boolean isRead = false;
+        for (Candidate each : all) {
+            if (each.firstMiss == null) {
+                Optional<Instant> read =
+                        mayBeUsual || given.contains(each) ? each.spelling.read(text) : Optional.empty();
+                read.ifPresentOrElse(instant -> note(each, instant), () -> missing.add(each));
+                isRead |= read.isPresent();
+            }
+        }
+        if (!isRead && !counts && thatRead(text, mayBeUsual ? all : given).isEmpty()) {
+            return false;
+        }
+        firstNotIso = firstNotIso == null || (!isRead && !missing.isEmpty()) ? cell : firstNotIso;
+        missing.forEach(each -> each.firstMiss = cell);
+        return true;
+    }
+
+    private static void note(Candidate candidate, Instant instant) {
+        candidate.hasRead = true;
+        candidate.digest = 1_000_003 * (1_000_003 * candidate.digest + instant.getEpochSecond()) + instant.getNano();
+    }
+
+    private static List<Candidate> thatRead(String text, List<Candidate> candidates) {
+        return candidates.stream()
+                .filter(each -> each.spelling.read(text).isPresent())
+                .toList();
     }
 
     /** It is a date only if its column is one of dates. */
     void addNumber(Cell cell) {
-        onlySerialDays = onlySerialDays && SERIAL_DAY.matcher(cell.text()).matches();
-        hasRecentSerialDay |=
-                onlySerialDays && RECENT_SERIAL_DAY.matcher(cell.text()).lookingAt();
-        if (DAY_IN_DIGITS.matcher(cell.text()).matches()) {
-            firstDayInDigits = firstDayInDigits == null ? cell : firstDayInDigits;
-        } else {
-            firstOtherNumber = firstOtherNumber == null ? cell : firstOtherNumber;
-            hasMilliseconds |= cell.text().length() == DIGITS_OF_MILLISECONDS
-                    && DIGITS.matcher(cell.text()).matches();
+        String text = cell.text();
+        firstNumber = firstNumber == null ? cell : firstNumber;
+        onlySerialDays = onlySerialDays && SERIAL_DAY.matcher(text).matches();
+        hasRecentSerialDay |= onlySerialDays && RECENT_SERIAL_DAY.matcher(text).lookingAt();
+        if (firstNotIso == null || all.stream().anyMatch(each -> each.firstMiss == null)) {
+            mostDigits = Math.max(mostDigits, text.split("[.,]", 2)[0].length());
+            addOther(cell, true);
         }
     }
 
@@ -84,12 +167,11 @@ final class DatesSeen {
         if (!onlySerialDays || !(heading.suggestsDays() || isOpen)) {
             return false;
         } else if (heading.suggestsDays()
-                && given.stream().anyMatch(each -> each.pattern().equals(DateSpelling.SERIAL_DAY))) {
+                && given.stream().anyMatch(each -> each.spelling.pattern().equals(DateSpelling.SERIAL_DAY))) {
             return true;
         }
-        throw new Ambiguity(
-                "%1$s, which may be a number or a spreadsheet's day; give --date-format %2$s --type '%3$s=date', or --type '%3$s=long' or double"
-                        .formatted(firstOtherNumber, DateSpelling.SERIAL_DAY, firstOtherNumber.column()));
+        throw new Ambiguity("%s, which may be a number or a spreadsheet's day; give %s, or --type '%s=long' or double"
+                .formatted(firstNumber, DateOption.naming(column, DateSpelling.SERIAL_DAY), column));
     }
 
     String type() {
@@ -100,40 +182,65 @@ final class DatesSeen {
         return count;
     }
 
-    /** Those that the column's cells are read by, in turn. */
-    List<DateSpelling> spellings() throws Ambiguity {
-        List<DateSpelling> chosen = new ArrayList<>(given);
-        chosen.add(DateSpelling.ISO);
-        if (firstNotIso != null) {
-            if (fitting.size() != 1 || fitting.getFirst().lacksCentury()) {
-                throw new Ambiguity("%s, and the column does not show which date that is; give --date-format %s, or %s"
-                        .formatted(
-                                firstNotIso,
-                                (fitting.isEmpty() ? thatRead(firstNotIso.text(), DateSpelling.USUAL) : fitting)
-                                        .stream()
-                                                .map(each -> "'" + each.pattern() + "'")
-                                                .collect(Collectors.joining(" or ")),
-                                firstNotIso.asText()));
-            } else if (given.stream().noneMatch(each -> isAlike(each, fitting.getFirst()))) {
-                chosen.add(fitting.getFirst());
-            }
-        }
-        if (given.stream().anyMatch(each -> each.pattern().startsWith("epoch"))) {
-            return chosen;
-        } else if (firstOtherNumber == null) {
-            chosen.add(DateSpelling.DIGITS);
-        } else if (hasMilliseconds && firstDayInDigits == null) {
-            chosen.add(DateSpelling.MILLISECONDS);
-        } else if (thatRead(firstOtherNumber.text(), given).isEmpty()) {
-            throw new Ambiguity(
-                    firstOtherNumber
-                            + ", a column of dates, and does not show what it counts; give --date-format epoch_millis, epoch_second or serial_day, or a pattern");
-        }
-        return chosen;
+    /** Before the fraction of its longest number. Columns that count one unit from one day have about as many. */
+    int mostDigits() {
+        return mostDigits;
     }
 
-    /** Whether they differ only in the order of their parts, so that one column cannot mean both. */
-    private static boolean isAlike(DateSpelling one, DateSpelling other) {
-        return one.pattern().replaceAll("[dMy]", "").equals(other.pattern().replaceAll("[dMy]", ""));
+    /** The given spellings that read the whole column. */
+    List<DateSpelling> givenThatFit() {
+        return fitting(given).stream().map(each -> each.spelling).toList();
+    }
+
+    private static List<Candidate> fitting(List<Candidate> candidates) {
+        return candidates.stream().filter(Candidate::fits).toList();
+    }
+
+    /** Empty if ISO 8601 is all that the column needs. */
+    Optional<DateSpelling> spelling() throws Ambiguity {
+        for (Candidate each : given) {
+            if (each.differsFromIso && each.firstIsoLeftOver != null) {
+                throw doubt(each.firstIsoLeftOver, List.of());
+            }
+        }
+        List<Candidate> ofUser = fitting(given);
+        List<Candidate> others = isDecreed && !ofUser.isEmpty() ? List.of() : fitting(usual);
+        if (!ofUser.isEmpty()) {
+            // Nearly any digits are a count, so that such a format fits them shows nothing.
+            List<Candidate> rivals = ofUser.stream().anyMatch(each -> each.spelling.countsUnits())
+                    ? Stream.concat(ofUser.stream(), others.stream()).toList()
+                    : ofUser;
+            if (rivals.stream().anyMatch(each -> each.digest != ofUser.getFirst().digest)) {
+                throw doubt(firstNotIso == null ? firstIso : firstNotIso, rivals);
+            }
+            return Optional.of(ofUser.getFirst().spelling);
+        } else if (mayHaveDayFirst && firstWithoutMonth != null) {
+            throw doubt(firstWithoutMonth, candidates(List.of(DateSpelling.of("yyyy-dd-MM"))));
+        } else if (firstNotIso == null) {
+            return Optional.empty();
+        } else if (isDecreed
+                || others.size() != 1
+                || others.getFirst().spelling.lacksCentury()
+                || given.stream().anyMatch(each -> each.spelling.isLike(others.getFirst().spelling))) {
+            throw doubt(isDecreed ? given.getFirst().firstMiss : firstNotIso, others);
+        }
+        return Optional.of(others.getFirst().spelling);
+    }
+
+    private Ambiguity doubt(Cell cell, List<Candidate> fitting) {
+        List<Candidate> readers = fitting.isEmpty() ? thatRead(cell.text(), usual) : fitting;
+        String patterns = readers.isEmpty() && firstNumber != null
+                ? "'epoch_millis', 'epoch_second', 'serial_day' or another"
+                : readers.stream()
+                        .map(each -> "'" + each.spelling.pattern() + "'")
+                        .distinct()
+                        .collect(Collectors.joining(" or "));
+        return new Ambiguity(
+                "%s, and the column does not show which date that is; give %s%s, with || between patterns if it mixes several, or %s"
+                        .formatted(
+                                cell,
+                                DateOption.naming(column, "PATTERN"),
+                                patterns.isEmpty() ? "" : " for the pattern " + patterns,
+                                cell.asText()));
     }
 }

@@ -1,5 +1,6 @@
 package io.cutline.tools.files;
 
+import io.cutline.core.CutlineException;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
@@ -85,12 +86,12 @@ final class FileOptions {
 
     @Option(
             names = "--date-format",
-            paramLabel = "PATTERN",
+            paramLabel = "[COLUMN=]PATTERN",
             converter = DatePattern.class,
             showDefaultValue = Visibility.NEVER,
             description =
                     "Of days that are not ISO 8601, such as d/M/yyyy. A time may follow. Or epoch_millis, epoch_second, or a spreadsheet's serial_day.")
-    List<DateSpelling> dates = new ArrayList<>();
+    List<DateOption> dates = new ArrayList<>();
 
     @Option(
             names = "--empty-rows",
@@ -156,6 +157,22 @@ final class FileOptions {
         BASE64
     }
 
+    /** The one that names the column. */
+    Optional<DateSpelling> dateFormatOf(String column) {
+        return dates.stream()
+                .filter(each -> each.column().filter(column::equals).isPresent())
+                .map(DateOption::spelling)
+                .findFirst();
+    }
+
+    /** Those that name no column. */
+    List<DateSpelling> dateFormatsOfFile() {
+        return dates.stream()
+                .filter(each -> each.column().isEmpty())
+                .map(DateOption::spelling)
+                .toList();
+    }
+
     boolean mayRound(String field) {
         return rounded.contains(field) || "double".equals(types.get(field));
     }
@@ -200,10 +217,14 @@ final class FileOptions {
         }
     }
 
-    static final class DatePattern implements ITypeConverter<DateSpelling> {
+    static final class DatePattern implements ITypeConverter<DateOption> {
         @Override
-        public DateSpelling convert(String pattern) {
-            return DateSpelling.of(pattern);
+        public DateOption convert(String given) {
+            try {
+                return DateOption.of(given);
+            } catch (CutlineException e) {
+                throw new TypeConversionException(e.getMessage());
+            }
         }
     }
 }

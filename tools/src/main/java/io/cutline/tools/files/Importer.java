@@ -21,6 +21,7 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.ObjLongConsumer;
 import java.util.function.UnaryOperator;
@@ -30,7 +31,7 @@ import java.util.stream.Gatherers;
 /**
  * Sends rows to an index, several bulks at a time. Each row has a fixed id and is sent as a {@code create} or with its version, so a row
  * whose fate is unknown can be sent again: whichever copy comes second is refused, however late it is. Under {@link OnClash#REPLACE} both copies are taken, and say the same.
- * So are both copies of a {@link BulkAction}, which is sent as it is.
+ * So are both copies of a {@link BulkAction}, which is sent as it is, unless it {@link BulkAction#differsIfRepeated}.
  */
 final class Importer {
     private static final int SENDERS = 4;
@@ -115,19 +116,51 @@ final class Importer {
         return new Tally(saved.get(), present.get(), rejected.get());
     }
 
-    /** As {@link #run}, but a row is sent only when each earlier one of its id has been settled, so that no retry overtakes it. */
-    Tally runInOrder(Rows rows, LongConsumer progress) {
+    /**
+     * As {@link #run}, but a row is sent only when each earlier one of its id has been settled, so that no retry overtakes it.
+     *
+     * @param done the lines that an earlier run has applied, and that must not be applied again
+     */
+    Tally runInOrder(Rows rows, Set<Long> done, LongConsumer progress) {
         for (var bulk = nextBulk(rows); !bulk.isEmpty(); bulk = nextBulk(rows)) {
             Map<String, Integer> times = new HashMap<>();
             Map<Integer, List<Row.Document>> byTime = new TreeMap<>();
             for (Row.Document row : bulk) {
+                if (done.contains(row.line())) {
+                    present.incrementAndGet();
+                    continue;
+                }
                 byTime.computeIfAbsent(times.merge(row.id(), 1, Integer::sum), _ -> new ArrayList<>())
                         .add(row);
             }
-            byTime.values().forEach(this::save);
+            byTime.values().forEach(distinct -> save(madeRepeatable(distinct)));
             progress.accept(bulk.getLast().line());
         }
         return new Tally(saved.get(), present.get(), rejected.get());
+    }
+
+    /** Finds out which half of each upsert applies. Either half alone may then be sent any number of times. */
+    private List<Row.Document> madeRepeatable(List<Row.Document> rows) {
+        List<Row.Document> probes = rows.stream()
+                .filter(Row.Document::differsIfRepeated)
+                .map(row -> row.as(BulkAction::asProbe))
+                .toList();
+        Map<Long, Boolean> exists = new HashMap<>();
+        repeat(probes, attempt -> {
+            if (attempt.outcome() instanceof Outcome.Unknown
+                    || (attempt.outcome() instanceof Outcome.Refused refused && PASSING.contains(refused.status()))) {
+                return Optional.of(attempt.row());
+            }
+            // Any other refusal comes again, and is reported then.
+            boolean isMissing = attempt.outcome() instanceof Outcome.Refused refused && refused.status() == NOT_FOUND;
+            exists.put(attempt.row().line(), !isMissing);
+            return Optional.empty();
+        });
+        return rows.stream()
+                .map(row -> !exists.containsKey(row.line())
+                        ? row
+                        : row.as(exists.get(row.line()) ? BulkAction::asMerge : BulkAction::asCreation))
+                .toList();
     }
 
     /** Sends rows that are at hand, on the caller's thread. */
@@ -174,14 +207,31 @@ final class Importer {
     }
 
     private void save(List<Row.Document> bulk) {
-        long deadline = System.nanoTime() + PATIENCE.toNanos();
         Set<Row.Document> inDoubt = new HashSet<>();
-        List<Row.Document> pending = bulk;
+        repeat(bulk, attempt -> {
+            Row.Document row = attempt.row();
+            Optional<BulkAction> merge = row.action().flatMap(BulkAction::otherwiseMerge);
+            if (merge.isPresent()
+                    && !inDoubt.contains(row)
+                    && attempt.outcome() instanceof Outcome.Refused refused
+                    && refused.status() == CONFLICT) {
+                // Somebody else has made the document since the probe.
+                return Optional.of(row.as(_ -> merge.get()));
+            }
+            return Optional.of(row).filter(_ -> !settle(row, attempt.outcome(), attempt.node(), inDoubt));
+        });
+    }
+
+    /** @param next what must still be sent after an attempt */
+    private void repeat(List<Row.Document> rows, Function<Attempt, Optional<Row.Document>> next) {
+        long deadline = System.nanoTime() + PATIENCE.toNanos();
+        List<Row.Document> pending = rows;
         for (long pause = FIRST_PAUSE.toNanos(); ; pause = Math.min(2 * pause, LONGEST_PAUSE.toNanos())) {
             List<Row.Document> again = new ArrayList<>();
             for (Attempt attempt : attempt(pending)) {
-                if (!settle(attempt.row(), attempt.outcome(), attempt.node(), inDoubt)) {
-                    again.add(attempt.row());
+                Optional<Row.Document> unsettled = next.apply(attempt);
+                if (unsettled.isPresent()) {
+                    again.add(unsettled.get());
                     if (System.nanoTime() - deadline > 0) {
                         throw stopped(attempt.row(), attempt.outcome().toString());
                     }
@@ -253,6 +303,11 @@ final class Importer {
                 } else if (row.action().isPresent() && (status == CONFLICT || status == NOT_FOUND)) {
                     if (status == CONFLICT && isThere(row, node)) {
                         (inDoubt.contains(row) ? saved : present).incrementAndGet();
+                        return true;
+                    } else if (inDoubt.contains(row)) {
+                        reject(
+                                row.line(),
+                                "an attempt whose reply was lost may have been applied. The next got " + reason);
                         return true;
                     }
                 } else if (status == CONFLICT) {

@@ -13,11 +13,9 @@ final class JsonArrayRows implements Rows {
     private final TextFile file;
     private final JsonParser parser;
     private final Ids ids;
-    private final Set<String> nulls;
     private long position;
 
-    JsonArrayRows(TextFile file, Ids ids, Set<String> nulls) throws IOException {
-        this.nulls = nulls;
+    JsonArrayRows(TextFile file, Ids ids) throws IOException {
         this.file = file;
         this.parser = Json.MAPPER.createParser(file.open());
         this.ids = ids;
@@ -34,7 +32,7 @@ final class JsonArrayRows implements Rows {
                 }
                 return Optional.empty();
             }
-            return Optional.of(JsonRows.row(++position, JsonRows.copy(parser, nulls), file, ids));
+            return Optional.of(JsonRows.row(++position, JsonRows.copy(parser, Set.of()), file, ids));
         } catch (JsonProcessingException e) {
             throw new IOException(
                     "not JSON, on line " + parser.currentLocation().getLineNr() + ": " + e.getOriginalMessage(), e);

@@ -11,6 +11,8 @@ import java.io.IOException;
 import java.io.StringWriter;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
@@ -19,12 +21,9 @@ final class JsonRows implements Rows {
     private final TextFile file;
     private final BufferedReader reader;
     private final Ids ids;
-    private final Set<String> nulls;
     private long line;
 
-    /** @param nulls values that stand for no value. A line that has one is stored with null in its place */
-    JsonRows(TextFile file, Ids ids, Set<String> nulls) throws IOException {
-        this.nulls = nulls;
+    JsonRows(TextFile file, Ids ids) throws IOException {
         this.file = file;
         this.reader = file.open();
         this.ids = ids;
@@ -35,15 +34,17 @@ final class JsonRows implements Rows {
         for (String text = reader.readLine(); text != null; text = reader.readLine()) {
             line++;
             if (!text.isBlank()) {
-                Row row = row(line, text, file, ids);
-                return Optional.of(
-                        row instanceof Row.Document && !nulls.isEmpty() ? row(line, withNulls(text), ids) : row);
+                return Optional.of(row(line, text, file, ids));
             }
         }
         return Optional.empty();
     }
 
-    private String withNulls(String source) throws IOException {
+    /** The object with null in place of each value that stands for none. If it has no such value, it stays as it was written. */
+    static String withNulls(String source, Set<String> nulls) throws IOException {
+        if (nulls.isEmpty()) {
+            return source;
+        }
         Set<String> found = new HashSet<>();
         Leaves.forEach(source, (_, _, text) -> found.add(text));
         if (Collections.disjoint(found, nulls)) {
@@ -53,6 +54,19 @@ final class JsonRows implements Rows {
             parser.nextToken();
             return copy(parser, nulls);
         }
+    }
+
+    /** Each member of an object, as {@link #copy} gives it. */
+    static Map<String, String> members(String object) throws IOException {
+        Map<String, String> members = new LinkedHashMap<>();
+        try (JsonParser parser = Json.MAPPER.createParser(object)) {
+            parser.nextToken();
+            for (String key = parser.nextFieldName(); key != null; key = parser.nextFieldName()) {
+                parser.nextToken();
+                members.put(key, copy(parser, Set.of()));
+            }
+        }
+        return members;
     }
 
     /** The value at which the parser stands, on one line, with every digit of its numbers, and with null for any of the nulls. */

@@ -5,7 +5,6 @@ import io.cutline.tools.client.Json;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Stream;
 
 /** Notices a table that was saved as one JSON object, as pandas does by default and as services wrap their replies. */
@@ -13,7 +12,7 @@ final class JsonTable {
     private JsonTable() {}
 
     static void requireNone(TextFile file) throws IOException {
-        try (Rows rows = new JsonRows(file, new Ids.ByLine(""), Set.of())) {
+        try (Rows rows = new JsonRows(file, new Ids.ByLine(""))) {
             if (rows.next().orElse(null) instanceof Row.Document only
                     && rows.next().isEmpty()
                     && BulkAction.of(only.source()).isEmpty()

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Visibility;
@@ -66,6 +67,13 @@ public final class LoadCommand implements Callable<Integer> {
      */
     @Option(names = "--append", description = "Adds the rows although the index has others, which they might repeat.")
     boolean append;
+
+    @Option(
+            names = "--rerun",
+            negatable = true,
+            showDefaultValue = Visibility.NEVER,
+            description = "Whether an earlier run of this file stored the documents that its upserts find.")
+    Optional<Boolean> rerun = Optional.empty();
 
     @Option(
             names = "--shards",
@@ -129,6 +137,7 @@ public final class LoadCommand implements Callable<Integer> {
         Optional<RemoteIndex.Description> existing = nodes.throughAny(RemoteIndex::describe);
         DataFile data = reading(() -> open(existing));
         Rehearsal rehearsal;
+        Set<Long> done = Set.of();
         if (existing.isEmpty()) {
             Proposal proposal = reading(data::propose);
             rehearsal = rehearse(data, ids, reading(proposal::types), Json.MAPPER.createObjectNode());
@@ -143,6 +152,10 @@ public final class LoadCommand implements Callable<Integer> {
             existing.get().requireShards(shards);
             Map<String, String> added = reading(() -> columnsToAdd(existing.get(), data));
             rehearsal = rehearse(data, ids, added, existing.get().mappings());
+            if (rehearsal.hasUpserts()) {
+                var upserts = new Upserts(nodes, rerun, rehearsal.repeated()::has);
+                done = reading(() -> upserts.findDone(data, ids));
+            }
             if (!append && rehearsal.makesIds()) {
                 requireNoOtherRows(nodes, existing.get().mappings(), ids, turn);
             }
@@ -153,7 +166,7 @@ public final class LoadCommand implements Callable<Integer> {
                 });
             }
         }
-        Importer.Tally tally = load(nodes, data, ids, rehearsal);
+        Importer.Tally tally = load(nodes, data, ids, rehearsal, done);
         System.out.printf(
                 "%,d %s, %,d there already, %,d rejected%n",
                 tally.saved(),
@@ -183,7 +196,11 @@ public final class LoadCommand implements Callable<Integer> {
         if (!existing.isDynamic()) {
             return Map.of();
         }
-        Map<String, String> added = new LinkedHashMap<>(data.columnTypes());
+        var newFields = new NewFields(existing.mappings());
+        Map<String, String> added =
+                new LinkedHashMap<>(data.columnTypes(field -> existing.types().containsKey(field)
+                        || options.types.containsKey(field)
+                        || newFields.hasTemplateForStrings(field)));
         added.putAll(options.types);
         added.keySet().removeAll(existing.types().keySet());
         // An object that is mapped may have its own rule for new fields.
@@ -228,14 +245,15 @@ public final class LoadCommand implements Callable<Integer> {
         return idField != null || options.anyIsGiven() ? Importer.OnClash.REJECT_IF_DIFFERENT : Importer.OnClash.SKIP;
     }
 
-    private Importer.Tally load(Gateways nodes, DataFile data, Ids ids, Rehearsal rehearsal) throws IOException {
+    private Importer.Tally load(Gateways nodes, DataFile data, Ids ids, Rehearsal rehearsal, Set<Long> done)
+            throws IOException {
         var bar = new ProgressBar(rehearsal.lines());
         try (Router router = new Router(nodes.nodes());
                 Rows rows = data.open(ids)) {
             var importer = new Importer(
                     router, name, onClash(), bad -> System.err.println("line " + bad.line() + ": " + bad.reason()));
             Importer.Tally tally =
-                    rehearsal.hasActions() ? importer.runInOrder(rows, bar::show) : importer.run(rows, bar::show);
+                    rehearsal.hasActions() ? importer.runInOrder(rows, done, bar::show) : importer.run(rows, bar::show);
             bar.show(rehearsal.lines());
             nodes.upFirst(router).throughAny(RemoteIndex::refresh);
             return tally;
@@ -257,18 +275,17 @@ public final class LoadCommand implements Callable<Integer> {
         return DataFile.of(file, source.toString(), options, index.map(this::typesToReadBy));
     }
 
-    /** A field with a format of its own gets its cells as they are spelled. */
     private DataFile.Index typesToReadBy(RemoteIndex.Description index) {
         Map<String, String> types = new LinkedHashMap<>(index.isDynamic() ? options.types : Map.of());
         types.putAll(index.types());
-        if (!options.types.keySet().stream()
-                .allMatch(field -> RemoteIndex.inMapping(options.types.get(field))
-                        .equals(RemoteIndex.inMapping(types.getOrDefault(field, ""))))) {
-            throw new IllegalStateException("--type differs from the mapping of " + name + ", which exists");
-        }
-        RemoteIndex.fieldsOf(index.mappings()).forEach((field, definition) -> {
-            if (definition.has("format")) {
-                types.put(field, "keyword");
+        RemoteIndex.fieldsOf(index.mappings())
+                .forEach((field, definition) -> types.put(field, FieldSpec.describing(definition)));
+        options.types.forEach((field, type) -> {
+            FieldSpec given = FieldSpec.of(type);
+            FieldSpec mapped = FieldSpec.of(types.getOrDefault(field, ""));
+            if (!given.name().equals(mapped.name())
+                    || (given.format().isPresent() && !given.format().equals(mapped.format()))) {
+                throw new IllegalStateException("--type differs from the mapping of " + name + ", which exists");
             }
         });
         return new DataFile.Index(types, index.isDynamic());

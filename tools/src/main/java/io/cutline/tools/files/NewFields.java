@@ -44,7 +44,7 @@ final class NewFields {
             case VALUE_NUMBER_FLOAT -> "double";
             case VALUE_NUMBER_INT -> "long";
             case VALUE_TRUE, VALUE_FALSE -> "boolean";
-            default -> DateSpelling.isIso(text) ? "date" : "string";
+            default -> DateSpelling.isIso(text) && !text.contains(" ") ? "date" : "string";
         };
         return byPathAndKind.computeIfAbsent(
                 List.of(path, kind),
@@ -53,6 +53,10 @@ final class NewFields {
                         .map(rule -> rule.path("mapping"))
                         .findFirst()
                         .orElseGet(() -> Json.MAPPER.createObjectNode().put("type", kind)));
+    }
+
+    boolean hasTemplateForStrings(String path) {
+        return rules.stream().anyMatch(rule -> applies(rule, path, "string"));
     }
 
     private static boolean applies(JsonNode rule, String path, String kind) {

@@ -20,6 +20,12 @@ final class NumbersSeen {
     /** Rounding explains at most this share of a total. Else small counts would all be near their sum. */
     private static final double MOST_ROUNDED = 0.01;
 
+    /** The same share, where no label suggests a total. */
+    private static final double UNLABELLED_ROUNDING = 0.001;
+
+    /** Of a sum of doubles, as a share of it. */
+    private static final double ADDING_ERROR = 1e-10;
+
     private final Map<DecimalMark, Reading> readings = new EnumMap<>(DecimalMark.class);
     private final boolean markIsGiven;
     private final Map<String, Cell> sections = new HashMap<>();
@@ -36,6 +42,7 @@ final class NumbersSeen {
         boolean hasFraction;
         boolean exceedsLong;
         double sum;
+        long nonZero;
         double first = Double.NaN;
         double last;
         int places;
@@ -89,6 +96,7 @@ final class NumbersSeen {
         reading.last = Double.parseDouble(number);
         reading.first = Double.isNaN(reading.first) ? reading.last : reading.first;
         reading.sum += reading.last;
+        reading.nonZero += reading.last == 0 ? 0 : 1;
         int point = number.indexOf('.');
         reading.places = Math.max(reading.places, point < 0 ? 0 : number.length() - point - 1);
         reading.exceedsLong |=
@@ -120,6 +128,20 @@ final class NumbersSeen {
     boolean beginWithTheirSum() {
         return readings.values().stream()
                 .anyMatch(reading -> isSum(reading, reading.first, reading.sum - reading.first, count - 1));
+    }
+
+    /** How many other numbers there are, without zeros, if they add up to so many times that cell of this column. Or else 0. */
+    long termsOf(String cell, int times) {
+        for (var each : readings.entrySet()) {
+            Reading reading = each.getValue();
+            double own = each.getKey().read(cell).map(Double::parseDouble).orElse(0.0);
+            double rounding = reading.places == 0 ? 0 : reading.nonZero * 0.5 * Math.pow(10, -reading.places);
+            double tolerance = Math.clamp(rounding, ADDING_ERROR * Math.abs(own), UNLABELLED_ROUNDING * Math.abs(own));
+            if (own != 0 && reading.firstMisfit == null && Math.abs(reading.sum - (times + 1) * own) <= tolerance) {
+                return reading.nonZero - 1;
+            }
+        }
+        return 0;
     }
 
     /** A spreadsheet saves numbers as it shows them, so each may be off by half of its last place. */

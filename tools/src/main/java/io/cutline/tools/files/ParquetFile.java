@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /**
  * A Parquet file that was found to be sound.
@@ -24,9 +25,9 @@ record ParquetFile(Path path, List<String> columns, FileOptions options, Map<Str
     }
 
     @Override
-    public Map<String, String> columnTypes() throws IOException {
+    public Map<String, String> columnTypes(Predicate<String> isSettled) throws IOException {
         Map<String, String> types = propose().types();
-        types.values().removeIf(type -> !type.matches(RemoteIndex.DECIMAL + ".*|date_nanos|nested"));
+        types.values().removeIf(type -> !type.matches(FieldSpec.DECIMAL + ".*|date_nanos|nested"));
         return types;
     }
 }

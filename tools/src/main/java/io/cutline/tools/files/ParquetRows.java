@@ -88,7 +88,7 @@ final class ParquetRows implements Rows {
     private static Optional<String> mappingType(String duckType) {
         Matcher decimal = DECIMAL.matcher(duckType);
         if (decimal.matches()) {
-            return Optional.of(RemoteIndex.DECIMAL + decimal.group(1));
+            return Optional.of(FieldSpec.DECIMAL + decimal.group(1));
         }
         return Optional.ofNullable(
                 switch (duckType) {
@@ -189,7 +189,7 @@ final class ParquetRows implements Rows {
     /** Notes the types inside a column that JSON does not show. */
     private void declare(String name, Object value) {
         if (types.size() < MOST_TYPES && value instanceof BigDecimal number) {
-            types.putIfAbsent(name, RemoteIndex.DECIMAL + number.scale());
+            types.putIfAbsent(name, FieldSpec.DECIMAL + number.scale());
         } else if (types.size() < MOST_TYPES
                 && ((value instanceof String text && !isInstant(text)) || value instanceof Blob)) {
             types.putIfAbsent(name, "keyword");

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Guesses a mapping under which the documents that it was shown can be loaded. */
@@ -39,10 +41,14 @@ final class Proposal {
     private static final Map<String, String> NARROWER =
             Map.of("double", "long", "text", "keyword", "date_nanos", "date", NESTED, EMPTY);
 
-    private static final Pattern AMOUNT = Pattern.compile("-?(0|[1-9]\\d*)\\.\\d\\d");
+    private static final Pattern FRACTION = Pattern.compile("-?(0|[1-9]\\d*)\\.\\d+");
 
-    /** As text, these are in the order of their times, and compare with a query's literal as those do. */
-    private static final Pattern ORDERED = Pattern.compile("\\d{4}-\\d\\d-\\d\\d [\\d:.]+");
+    /** ISO 8601 with a T or a space, as {@link DateSpelling#isIso} takes it. JSON is stored as it was written, so its field must read both. */
+    private static final String SPACED_FORMAT = "strict_date_optional_time||yyyy-MM-dd HH:mm[:ss"
+            + IntStream.iterate(9, places -> places > 0, places -> places - 1)
+                    .mapToObj(places -> "[." + "S".repeat(places) + "]")
+                    .collect(Collectors.joining())
+            + "][XXX][X]";
 
     private final Map<String, String> declared;
     private final Map<String, String> chosen;
@@ -55,6 +61,9 @@ final class Proposal {
     private final Map<String, Integer> places = new HashMap<>();
     private final Map<String, Lookalikes> misordered = new HashMap<>();
     private final Map<String, Lookalikes> dates = new HashMap<>();
+
+    /** The fields that have a space between a day and its time. */
+    private final Set<String> spaced = new HashSet<>();
 
     /**
      * @param declared the types that the file gives, to which its rows may add
@@ -97,7 +106,12 @@ final class Proposal {
                 if (value.isTextual() && !declared.containsKey(name)) {
                     showString(new Cell(line, name, value.asText()));
                 }
-                if (value.isNumber() && declared.getOrDefault(name, "").startsWith(RemoteIndex.DECIMAL)) {
+                for (JsonNode each : value.isArray() ? value : List.of(value)) {
+                    if (each.isTextual() && each.asText().contains(" ") && DateSpelling.isIso(each.asText())) {
+                        spaced.add(name);
+                    }
+                }
+                if (value.isNumber() && declared.getOrDefault(name, "").startsWith(FieldSpec.DECIMAL)) {
                     largest.merge(name, value.decimalValue().abs(), BigDecimal::max);
                     places.merge(
                             name,
@@ -115,14 +129,13 @@ final class Proposal {
                 .add(cell);
         boolean provesNothing = text.isEmpty()
                 || DateSpelling.isIso(text)
-                || ORDERED.matcher(text).matches()
                 || (DecimalMark.POINT.read(text).isPresent()
-                        && !AMOUNT.matcher(text).matches());
+                        && !FRACTION.matcher(text).matches());
         if (!provesNothing) {
             misordered
                     .computeIfAbsent(
                             cell.column(),
-                            _ -> new Lookalikes(AMOUNT.asMatchPredicate().or(DateSpelling::mayBeDate)))
+                            _ -> new Lookalikes(FRACTION.asMatchPredicate().or(DateSigns::areIn)))
                     .add(cell);
         }
     }
@@ -136,10 +149,9 @@ final class Proposal {
             return Optional.ofNullable(misordered.get(name))
                     .flatMap(Lookalikes::first)
                     .map(cell ->
-                            "%s, a string that may stand for an amount or a date; give %s, or double, or first create the index with that date's format"
-                                    .formatted(cell, cell.asText()))
-                    .or(() -> word.filter(cell -> dates.get(name).first().isPresent()
-                                    && !ORDERED.matcher(cell.text()).matches())
+                            "%s, a string that may stand for an amount or a date; give %s, or double, or that date's format as in --type '%s=date:dd/MM/yyyy'"
+                                    .formatted(cell, cell.asText(), name))
+                    .or(() -> word.filter(_ -> dates.get(name).first().isPresent())
                             .map(cell -> ColumnSurvey.missingOrText(cell, "among dates")
                                     .getMessage()));
         }
@@ -155,21 +167,42 @@ final class Proposal {
                 throw new Ambiguity("--type names " + name + ", and it has no such field");
             }
         }
+        requireNoDoubt(name -> !chosen.containsKey(name) && !declared.containsKey(name));
+        Map<String, String> types = new LinkedHashMap<>();
+        for (String name : seen.keySet()) {
+            String type = typeOfField(name);
+            if (!type.equals(UNMAPPED)) {
+                types.put(name, withFormat(name, type));
+            }
+        }
+        return types;
+    }
+
+    /** For a dynamic index, which would take any string for text that is not ISO 8601 to the letter. It settles the other kinds itself. */
+    Map<String, String> typesOfStrings() throws Ambiguity {
+        requireNoDoubt(name -> typeOfField(name).equals("keyword"));
+        Map<String, String> types = new LinkedHashMap<>();
+        seen.keySet().stream()
+                .filter(name -> spaced.contains(name) && DATES.contains(typeOfField(name)))
+                .forEach(name -> types.put(name, withFormat(name, typeOfField(name))));
+        return types;
+    }
+
+    private void requireNoDoubt(Predicate<String> isGuessed) throws Ambiguity {
         List<String> doubts = seen.keySet().stream()
-                .filter(name -> !chosen.containsKey(name) && !declared.containsKey(name))
+                .filter(isGuessed)
                 .flatMap(name -> doubtAbout(name).stream())
                 .toList();
         if (!doubts.isEmpty()) {
             throw new Ambiguity(String.join("\n", doubts));
         }
-        Map<String, String> types = new LinkedHashMap<>();
-        for (String name : seen.keySet()) {
-            String type = typeOfField(name);
-            if (!type.equals(UNMAPPED)) {
-                types.put(name, type);
-            }
-        }
-        return types;
+    }
+
+    private String withFormat(String name, String type) {
+        FieldSpec field = FieldSpec.of(type);
+        return spaced.contains(name) && field.isDate() && field.format().isEmpty()
+                ? field.name() + ":" + SPACED_FORMAT + (field.isArray() ? FieldSpec.ARRAY : "")
+                : type;
     }
 
     List<String> unmapped() {
@@ -209,14 +242,13 @@ final class Proposal {
     /** The declared type, or the nearest that holds the values. */
     private String fitted(String name) {
         String type = declared.get(name);
-        if (type.startsWith(RemoteIndex.DECIMAL)) {
+        if (type.startsWith(FieldSpec.DECIMAL)) {
             BigDecimal most = largest.getOrDefault(name, BigDecimal.ZERO);
             return IntStream.of(
-                            Integer.parseInt(type.substring(RemoteIndex.DECIMAL.length())),
-                            places.getOrDefault(name, 0))
+                            Integer.parseInt(type.substring(FieldSpec.DECIMAL.length())), places.getOrDefault(name, 0))
                     .filter(scale ->
                             scale <= MOST_PLACES && most.movePointRight(scale).compareTo(MOST_UNITS) <= 0)
-                    .mapToObj(scale -> RemoteIndex.DECIMAL + scale)
+                    .mapToObj(scale -> FieldSpec.DECIMAL + scale)
                     .findFirst()
                     .orElse("double");
         }

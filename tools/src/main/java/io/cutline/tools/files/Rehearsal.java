@@ -1,11 +1,6 @@
 package io.cutline.tools.files;
 
 import java.io.IOException;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
@@ -14,12 +9,16 @@ import java.util.stream.LongStream;
  * @param lines the line of its last row
  * @param makesIds whether some row's id is made by the load, and not named by an action
  * @param hasActions whether some row is an action that names its id, so that their order matters
+ * @param hasUpserts whether some row {@link Row.Document#differsIfRepeated}
+ * @param repeated among the ids of actions, and of rows that replace
  */
-record Rehearsal(long lines, boolean makesIds, boolean hasActions) {
+record Rehearsal(long lines, boolean makesIds, boolean hasActions, boolean hasUpserts, RepeatedIds repeated) {
     /** @param replacing whether a row is to replace the document that has its id, so that no two rows may share one */
     static Rehearsal of(DataFile file, Ids ids, boolean replacing, Digits digits, MissingColumns missing)
             throws IOException {
         long actions = 0;
+        boolean hasUpserts = false;
+        boolean hasIdentities = replacing;
         LongStream.Builder idHashes = LongStream.builder();
         long last = 0;
         long good = 0;
@@ -34,12 +33,19 @@ record Rehearsal(long lines, boolean makesIds, boolean hasActions) {
                     case Row.Document document -> {
                         good++;
                         actions += document.action().isPresent() ? 1 : 0;
-                        Leaves.forEach(document.source(), (name, token, text) -> {
-                            var cell = new Cell(document.line(), name, text);
-                            digits.see(cell, token);
-                            missing.see(cell);
-                        });
-                        if (replacing) {
+                        hasUpserts = hasUpserts || document.differsIfRepeated();
+                        hasIdentities = hasIdentities
+                                || document.action()
+                                        .flatMap(BulkAction::identity)
+                                        .isPresent();
+                        for (String source : document.documents()) {
+                            Leaves.forEach(source, (name, token, text) -> {
+                                var cell = new Cell(document.line(), name, text);
+                                digits.see(cell, token);
+                                missing.see(cell);
+                            });
+                        }
+                        if (replacing || document.action().isPresent()) {
                             idHashes.add(Sha256.brief(document.id()));
                         }
                     }
@@ -51,30 +57,10 @@ record Rehearsal(long lines, boolean makesIds, boolean hasActions) {
         }
         missing.requireNone();
         digits.requireAllKept();
-        requireDistinctIds(file, ids, idHashes.build().sorted().toArray());
-        return new Rehearsal(last, good > actions, actions > 0);
-    }
-
-    /** Only the ids whose hashes repeat are ever in memory. */
-    private static void requireDistinctIds(DataFile file, Ids ids, long[] sortedHashes) throws IOException {
-        Set<Long> repeated = IntStream.range(1, sortedHashes.length)
-                .filter(i -> sortedHashes[i] == sortedHashes[i - 1])
-                .mapToObj(i -> sortedHashes[i])
-                .collect(Collectors.toSet());
-        if (repeated.isEmpty()) {
-            return;
+        RepeatedIds repeated = RepeatedIds.among(idHashes.build());
+        if (hasIdentities) {
+            repeated.requireOneDocumentEach(file, ids);
         }
-        Map<String, Long> lines = new HashMap<>();
-        try (Rows rows = file.open(ids)) {
-            for (var row = rows.next(); row.isPresent(); row = rows.next()) {
-                if (row.get() instanceof Row.Document document && repeated.contains(Sha256.brief(document.id()))) {
-                    Long earlier = lines.put(document.id(), document.line());
-                    if (earlier != null) {
-                        throw new Ambiguity("lines %d and %d both have the id %s, so one would replace the other"
-                                .formatted(earlier, document.line(), document.id()));
-                    }
-                }
-            }
-        }
+        return new Rehearsal(last, good > actions, actions > 0, hasUpserts, repeated);
     }
 }

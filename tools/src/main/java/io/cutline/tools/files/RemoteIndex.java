@@ -4,10 +4,11 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutline.tools.client.Json;
 import io.cutline.tools.client.RestClient;
-import java.math.BigInteger;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
@@ -15,13 +16,8 @@ import java.util.Optional;
 record RemoteIndex(RestClient rest, String name) {
     private static final int BAD_REQUEST = 400;
     private static final int FORBIDDEN = 403;
-    /** With a number of decimal places after it, this stands for the {@code scaled_float} that keeps so many. */
-    static final String DECIMAL = "decimal:";
-
-    /** After a type, this stands for an array of it. */
-    private static final String ARRAY = "[]";
-
     private static final int NOT_FOUND = 404;
+    private static final int UNAVAILABLE = 503;
 
     /** @param types by dotted name, with the sub-fields */
     record Description(JsonNode settings, JsonNode mappings, JsonNode aliases, Map<String, String> types) {
@@ -84,26 +80,11 @@ record RemoteIndex(RestClient rest, String name) {
         return body.set("mappings", mapping(types));
     }
 
-    /** What a mapping calls a type. */
-    static String inMapping(String type) {
-        String element = type.replace(ARRAY, "");
-        return element.matches(DECIMAL + "\\d\\d?") ? "scaled_float" : element;
-    }
-
+    /** @param types as {@link FieldSpec} spells them */
     static ObjectNode mapping(Map<String, String> types) {
         ObjectNode mapping = Json.MAPPER.createObjectNode();
         ObjectNode properties = mapping.putObject("properties");
-        types.forEach((field, type) -> {
-            ObjectNode definition = properties.putObject(field).put("type", inMapping(type));
-            String element = type.replace(ARRAY, "");
-            if (!element.equals(type)) {
-                definition.putObject("meta").put("array", "true");
-            }
-            if (!inMapping(type).equals(element)) {
-                definition.put(
-                        "scaling_factor", BigInteger.TEN.pow(Integer.parseInt(element.substring(DECIMAL.length()))));
-            }
-        });
+        types.forEach((field, type) -> properties.set(field, FieldSpec.of(type).definition()));
         return mapping;
     }
 
@@ -150,6 +131,24 @@ record RemoteIndex(RestClient rest, String name) {
         return Optional.of(response)
                 .filter(RestClient.Response::ok)
                 .map(found -> Json.parseExactly(found.body()).path("_source"));
+    }
+
+    /** The source of each of these documents that exists. Empty if this user may not read them. */
+    Optional<List<Optional<JsonNode>>> sources(List<String> ids) {
+        RestClient.Response response = rest.post(path() + "/_mget", Json.write(Map.of("ids", ids)));
+        if (response.status() == FORBIDDEN) {
+            return Optional.empty();
+        }
+        List<Optional<JsonNode>> sources = new ArrayList<>();
+        for (JsonNode document : response.requireExactly().required("docs")) {
+            if (document.at("/error/type").asText().equals("security_exception")) {
+                return Optional.empty();
+            } else if (document.has("error")) {
+                new RestClient.Response(UNAVAILABLE, document.get("error").toString()).require();
+            }
+            sources.add(Optional.ofNullable(document.get("_source")));
+        }
+        return Optional.of(sources);
     }
 
     JsonNode tombstones(int shard, long fromSeqNo) {

@@ -1,7 +1,9 @@
 package io.cutline.tools.files;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.UnaryOperator;
 
 /** What a file holds at one place. */
 sealed interface Row {
@@ -24,6 +26,26 @@ sealed interface Row {
 
         Document(long line, String id, String source, OptionalLong version) {
             this(line, id, source, version, Optional.empty());
+        }
+
+        /** Its source is what the action stores if no document has the id, as far as it says. */
+        static Document of(long line, String id, BulkAction action) {
+            String source = action.source().or(action::doc).orElse(action.verb().equals("delete") ? DELETED : "{}");
+            return new Document(line, id, source, OptionalLong.empty(), Optional.of(action));
+        }
+
+        /** Each object whose values it may write. */
+        List<String> documents() {
+            return action.map(BulkAction::documents).orElseGet(() -> List.of(source));
+        }
+
+        boolean differsIfRepeated() {
+            return action.filter(BulkAction::differsIfRepeated).isPresent();
+        }
+
+        /** The same row, with another form of its action. */
+        Document as(UnaryOperator<BulkAction> form) {
+            return of(line, id, form.apply(action.orElseThrow()));
         }
 
         boolean isDeleted() {

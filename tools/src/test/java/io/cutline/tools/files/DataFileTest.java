@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import com.fasterxml.jackson.core.JsonToken;
+import io.cutline.core.date.DateFormats;
 import io.cutline.tools.client.Json;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -15,11 +16,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.StringJoiner;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.apache.parquet.format.LogicalType;
@@ -113,6 +116,10 @@ class DataFileTest {
                         "{Job title=keyword} {'Job title':'Cook'} {'Job title':'Head of sales'}"),
                 arguments("salary,day\n45297,3\n", "{salary=long, day=long} {'salary':45297,'day':3}"),
                 arguments("{\"n\":1,\"to\":{\"v\":2}}", "{n=long, to.v=long} {'n':1,'to':{'v':2}}"),
+                arguments("{\"v\":\"2024-12-25T10:00:00+0100\"}", "{v=date} {'v':'2024-12-25T10:00:00+0100'}"),
+                arguments("v\n1900-01-01 00:19:32+00:19:32\n", "{v=date} {'v':'1900-01-01T00:00:00Z'}"),
+                arguments("v\n31-JAN-2024 1:05 pm\n", "{v=date} {'v':'2024-01-31T13:05:00Z'}"),
+                arguments("k,n\n1,10\n2,20\n3,30\n", "{k=long, n=long} {'k':1,'n':10} {'k':2,'n':20} {'k':3,'n':30}"),
                 arguments("v\n4 May 2024\n", "{v=date} {'v':'2024-05-04'}"));
     }
 
@@ -224,6 +231,48 @@ class DataFileTest {
                 .withMessageContaining("split the file");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{'index':{'_id':'ID'}}|{'n':1,'v':'ID'}",
+                "[{'index':{'_id':'ID'}},{'n':1,'v':'ID'}]",
+                "{'update':{'_id':'ID'}}|{'doc':{'n':1,'v':'ID'}}",
+                "{'_id':'ID','_source':{'n':1,'v':'ID'}}",
+                "{'index':{'_id':ID}}|{'n':1,'v':ID}"
+            })
+    void anIdIsNoValue(String lines) throws IOException {
+        Path file = Files.writeString(dir.resolve("file"), json(lines.replace("ID", "1e2")));
+        var options = CommandLine.populateCommand(new FileOptions(), "--null", "1e2");
+        try (Rows rows = DataFile.of(file, "-", options, Optional.empty()).open(new Ids.ByLine(""))) {
+            var row = (Row.Document) rows.next().orElseThrow();
+            assertThat(row.id() + row.source()).isEqualTo(json("1e2{'n':1,'v':null}"));
+        }
+    }
+
+    @Test
+    void twoDocumentsOfOneIdAreRefused() throws IOException {
+        String hit = "{'_type':'%s','_id':'1','_source':{'n':%d}}|";
+        String action = "{'index':{'_type':'%s','_id':'1'}}|{'n':%d}|";
+        for (String lines : List.of(
+                hit.repeat(2).formatted("a", 1, "b", 1),
+                hit.repeat(2).formatted("a", 1, "a", 2),
+                action.repeat(2).formatted("a", 1, "b", 1))) {
+            assertThatIOException().isThrownBy(() -> read(json(lines), "")).withMessageContaining("both have the id 1");
+        }
+        assertThat(read(json(hit.repeat(2).formatted("a", 1, "a", 1)), "")).endsWith("{'n':1}");
+        assertThat(read(json(action.repeat(2).formatted("a", 1, "a", 2)), "")).endsWith("{'n':2}");
+    }
+
+    @Test
+    void bothHalvesOfAnUpsertAreSeen() throws IOException {
+        String update = "{'update':{'_id':1}}|{'doc':{'v':{'a':1},'t':'2024-01-01'},'upsert':{'v':{'b':1},'t':'%s'}}";
+        assertThat(read(json(update.formatted("2024-01-01T00:00:00.123456Z")), ""))
+                .startsWith("{v.b=long, t=date_nanos, v.a=long}");
+        assertThatIOException()
+                .isThrownBy(() -> read(json(update.formatted("2024-01-01T00:00:00.1234567Z")), ""))
+                .withMessageContaining("more digits");
+    }
+
     @Test
     void anOptionThatWouldDoNothingIsRefused() {
         assertThatIOException().isThrownBy(() -> read("{\"n\":1}", "--skip 1")).withMessageContaining("do not apply");
@@ -265,7 +314,30 @@ class DataFileTest {
                         "{'k':1,'v':'a'}"),
                 arguments("Report,\n,\na,b\n1,2\n", "line 1 gives no name", "--skip 2", "{'a':1,'b':2}"),
                 arguments("{\"v\":\"4.3.2024\"}\n{\"v\":\"2024-12-25\"}", "line 1", "--type v=keyword", "{v=keyword}"),
-                arguments("{\"v\":\"2024-12-25T10:00:00+0100\"}", "line 1", "--type v=date", "{v=date}"),
+                arguments("v,n\na,1\nb,2\nAll,3\n", "line 4", "--no-totals", "'All'"),
+                arguments("v,n\na,1\n,3\nb,2\n", "line 3", "--no-totals", "{'n':3}"),
+                arguments("v,w,n\na,x,1\nb,y,2\n,,3\nb,,2\na,,1\n", "line 4", "--no-totals", "{'n':3}"),
+                arguments("v,n,m\na,1,10\nb,2,25\nc,4,30\nKaikki,7,65\n", "line 5", "--no-totals", "'Kaikki'"),
+                arguments("v,n\nWorld,21\na,1\nb,2\nc,3\nd,4\ne,5\nf,6\n", "line 2", "--no-totals", "'World'"),
+                arguments(
+                        "n,v\n1,\"{a,b}\"\n2,{}\n",
+                        "may be an array",
+                        "--type v=keyword[]",
+                        "'v':['a','b']} {'n':2,'v':[]}"),
+                arguments("v\n2024-03-04\n2024-31-01\n", "line 3", "--date-format yyyy-dd-MM", "{'v':'2024-04-03'}"),
+                arguments("v\tw\n\\N\t\\\\N\n", "line 2", "--type w=keyword", "{'w':'\\\\N'}"),
+                arguments("v\n01/2024\n", "line 2", "--date-format MM/yyyy", "{'v':'2024-01-01'}"),
+                arguments("v\nJan-24\n", "line 2", "--date-format MMM-yy", "{'v':'2024-01-01'}"),
+                arguments("v\nQ3-2024\n", "line 2", "--date-format QQQ-yyyy", "{'v':'2024-07-01'}"),
+                arguments("v\n2024-W04-5\n", "line 2", "--date-format week_date", "{'v':'2024-01-26'}"),
+                arguments("v\n/Date(1706263200000)/\n", "line 2", "--type v=keyword", "{v=keyword}"),
+                arguments("{\"v\":\"1.5\"}\n{\"v\":\"10\"}", "line 1", "--type v=double", "{v=double}"),
+                arguments("{\"v\":\"03/04/2024\"}", "line 1", "--type v=date:dd/MM/yyyy", "{v=date:dd/MM/yyyy}"),
+                arguments(
+                        "v\n31.1.2024\n1/31/2024\n",
+                        "line 3",
+                        "--date-format d.M.yyyy||M/d/yyyy",
+                        "-31'} {'v':'2024-01-31'}"),
                 arguments("v\n1E5\n7\n", "line 2 has \"1E5\" in v", "--type v=keyword", "{'v':'1E5'}"),
                 arguments("v\n1.1\n1.10\n", "line 3 has \"1.10\" in v", "--type v=keyword", "{'v':'1.10'}"),
                 arguments("v\n1.5\n9007199254740993\n", "more digits", "--type v=keyword", "{'v':'9007199254740993'}"),
@@ -359,9 +431,97 @@ class DataFileTest {
     @Test
     void aNumberInAMappedDateIsReadOnlyIfItShowsWhatItCounts() throws IOException {
         assertThat(readAsDates("v\n20240106\n")).endsWith("{'v':'2024-01-06'}");
-        assertThat(readAsDates("v\n1704499200000\n0\n"))
-                .endsWith("{'v':'2024-01-06T00:00:00Z'} {'v':'1970-01-01T00:00:00Z'}");
-        assertThatIOException().isThrownBy(() -> readAsDates("v\n45297\n")).withMessageContaining("--date-format");
+        assertThat(readAsDates("v\n1704499200000\n")).endsWith("{'v':'2024-01-06T00:00:00Z'}");
+        for (String cells : List.of("45297", "1704499200000\n0", "1704499200\n1704499200000")) {
+            assertThatIOException().isThrownBy(() -> readAsDates("v\n" + cells)).withMessageContaining("--date-format");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+                    2024-07-01 10:00:00 +0800 CST                  | yyyy-MM-dd HH:mm:ss Z z              | 2024-07-01T02:00:00Z
+                    Jul 01 2024 10:00 GMT+0100 (British Summer Time) | MMM dd yyyy HH:mm 'GMT'Z (zzzz)    | 2024-07-01T09:00:00Z
+                    Mon Jul 01 10:00:00 BST 2024                   | EEE MMM dd HH:mm:ss zzz yyyy         | 2024-07-01T09:00:00Z
+                    Mon Jul 01 10:00:00 MST 2024                   | EEE MMM dd HH:mm:ss zzz yyyy         | 2024-07-01T17:00:00Z
+                    Sun Nov 03 01:30:00 EST 2024                   | EEE MMM dd HH:mm:ss zzz yyyy         | 2024-11-03T06:30:00Z
+                    2024-10-27T02:30:00+01:00[Europe/Berlin]       | yyyy-MM-dd'T'HH:mm:ssXXX'['VV']'     | 2024-10-27T01:30:00Z
+                    day 26.01.24                                   | 'day' dd.MM.yy                       | 2024-01-26
+                    Mon Jul 01 10:00:00 IST 2024                   | EEE MMM dd HH:mm:ss zzz yyyy         |
+                    2024-10-27 02:30 Europe/Berlin                 | yyyy-MM-dd HH:mm VV                  |
+                    2024010511                                     | yyyyMMddhh                           |
+                    """)
+    void aPatternGivesTheInstantThatANodeWouldOrNone(String cell, String pattern, String meant) throws IOException {
+        byte[] file = ("v,n\n" + cell + ",1\n").getBytes(StandardCharsets.UTF_8);
+        for (String option : List.of(pattern, "v=" + pattern)) {
+            List<String> words = List.of("--date-format", option, "--type", "v=date");
+            if (meant == null) {
+                assertThatIOException().isThrownBy(() -> read(file, words, Optional.empty()));
+            } else {
+                assertThat(read(file, words, Optional.empty())).endsWith("{'v':'" + meant + "','n':1}");
+            }
+        }
+    }
+
+    /** The first column settles nothing of the second. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+                    1704448800,20240105                       | epoch_second       | v=epoch_second w=yyyyMMdd     | 2024-01-05
+                    1704448800,20240105                       | epoch_second yyyyMMdd | v=epoch_second             | 2024-01-05
+                    1704448800000,1704412800                  | epoch_millis       | v=epoch_millis w=epoch_second | 2024-01-05T00:00:00Z
+                    01/02/2024,1/31/2024;03/02/2024,2/1/2024  | d/M/yyyy M/d/yyyy  | v=d/M/yyyy                    | 2024-02-01
+                    01/02/2024,1/31/2024;03/02/2024,2/1/2024  | d/M/yyyy           | v=d/M/yyyy M/d/yyyy           | 2024-02-01
+                    2024-03-04,2024-01-31;2024-04-03,2024-02-01 | yyyy-dd-MM       | v=yyyy-dd-MM                  | 2024-02-01
+                    """)
+    void aColumnIsNotReadByAnothersFormat(String rows, String doubtful, String clear, String last) throws IOException {
+        String text = "v,w\n" + rows.replace(';', '\n');
+        String options = "--type v=date --type w=date --date-format ";
+        assertThatIOException()
+                .isThrownBy(() -> read(text, options + doubtful.replace(" ", " --date-format ")))
+                .withMessageContaining("--date-format '");
+        assertThat(read(text, options + clear.replace(" ", " --date-format "))).endsWith("'w':'" + last + "'}");
+    }
+
+    @Test
+    void aDateFormatThatServesNoColumnIsRefused() throws IOException {
+        String text = "booked,n\n1704067200,1\n";
+        for (String format : List.of("epoch_second", "d/M/yyyy", "paid=epoch_second")) {
+            assertThatIOException()
+                    .isThrownBy(() -> read(text, "--date-format " + format))
+                    .withMessageContaining("no column of dates");
+        }
+        assertThat(read(text, "--date-format booked=epoch_second")).endsWith("{'booked':'2024-01-01T00:00:00Z','n':1}");
+    }
+
+    @Test
+    void aFieldWithAFormatGetsItsDatesInThat() throws IOException {
+        String options = "--type v=date:epoch_second";
+        assertThat(read("v\n1704067200\n2024-01-01 01:00:01+01\n", options))
+                .endsWith("{'v':'1704067200'} {'v':'1704067201'}");
+        assertThat(read("v\n1/2/2024\n", "--type v=date:M/d/yyyy --date-format v=d/M/yyyy"))
+                .endsWith("{'v':'2/1/2024'}");
+    }
+
+    @Test
+    void theUsualTimesOfJsonAreDatesAndStayAsTheyAreWritten() throws IOException {
+        List<String> times = List.of("2024-01-05 10:00:00", "2024-01-05T10:00Z", "2024-01-05 11:00:00.0000+0100");
+        String text = times.stream().map("{\"v\":\"%s\"}\n"::formatted).collect(Collectors.joining());
+        String read = read(text, "");
+        assertThat(read).startsWith("{v=date:").contains(times);
+        var format = new DateFormats(read.substring("{v=date:".length(), read.indexOf('}')));
+        assertThat(times).map(format::parse).containsOnly(Optional.of(Instant.parse("2024-01-05T10:00:00Z")));
+    }
+
+    @Test
+    void anArrayIsReadAsCopyWritesIt() throws IOException {
+        assertThat(read("v\n\"{\"\"a,b\"\",NULL,\"\"NULL\"\"}\"\nc\n", "--type v=keyword[] --delimiter ,"))
+                .endsWith("{'v':['a,b',null,'NULL']} {'v':'c'}");
+        assertThat(read("v;n\n{1.5,2};1\n", "--type v=double[]")).endsWith("{'v':[1.5,2],'n':1}");
+        assertThat(read("v;n\n{t,f};1\n", "--type v=boolean[]")).endsWith("{'v':[true,false],'n':1}");
+        for (String list : List.of("a,b", "a|b", "['a']", "{a", "{{a},{b}}")) {
+            assertThatIOException()
+                    .isThrownBy(() -> read("v;n\n" + list + ";1\n", "--type v=keyword[]"))
+                    .withMessageContaining("one value or several");
+        }
     }
 
     @Test
@@ -385,7 +545,7 @@ class DataFileTest {
         assertThatIOException()
                 .isThrownBy(() -> read("k,v\na,1.5\nb,2\nTotal,3.5\n", ""))
                 .withMessageContaining("line 4 is the total");
-        assertThatIOException().isThrownBy(() -> read("v\tw\n\\N\t\\\\N\n", "")).withMessageContaining("as CSV");
+        assertThatIOException().isThrownBy(() -> read("v\tw\n\\N\t\\0\n", "")).withMessageContaining("as CSV");
         assertThatIOException().isThrownBy(() -> read("PK\3\4", "")).withMessageContaining("workbook");
     }
 
