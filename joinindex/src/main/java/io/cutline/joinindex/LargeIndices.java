@@ -11,6 +11,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.Collectors;
 
@@ -70,6 +71,11 @@ final class LargeIndices implements Readiness {
             wishes.joins().forEach(join -> projections.prepareFor(wishes.index(), join));
             shards.forEach(shard -> shard.warmTo(wishes.columns(), false));
         }
+    }
+
+    @Override
+    public Optional<String> lackOfRoom(UUID original, UUID copy) {
+        return projections.lackOfRoom(original, copy);
     }
 
     @Override

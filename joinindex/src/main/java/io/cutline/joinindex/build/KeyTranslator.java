@@ -445,7 +445,7 @@ public final class KeyTranslator {
     }
 
     /** Whether it has yet to finish an epoch that no earlier one of the same shard stands in for. */
-    private synchronized boolean isLearningFirstKeys() {
+    synchronized boolean isLearningFirstKeys() {
         return byShard.stream()
                 .anyMatch(lessons ->
                         !lessons.isEmpty() && lessons.stream().noneMatch(lesson -> lesson.numbers.isWhole()));
@@ -517,15 +517,17 @@ public final class KeyTranslator {
                 && Objects.equals(ids.dictionary(), field.dictionary());
     }
 
+    /** Without its ids, which the learners of one field may share. */
     synchronized long heapBytes() {
-        return ids.heapBytes()
-                + follower.bytes()
+        return follower.bytes()
                 + link().homes().heapBytes()
                 + lessons().mapToLong(LearntNumbers::bytes).sum();
     }
 
     long heapBytesWithKeys() {
-        return heapBytes() + (ids.dictionary() == null ? 0 : ids.dictionary().bytes());
+        return heapBytes()
+                + ids.heapBytes()
+                + (ids.dictionary() == null ? 0 : ids.dictionary().bytes());
     }
 
     /** Whether it is asking for numbers, and has lately had all that it asked for. */

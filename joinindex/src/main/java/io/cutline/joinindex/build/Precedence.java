@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -26,14 +27,30 @@ record Precedence(
     private static final int HEAP_SHARE = 3;
     static final int TICKS_WITHOUT_HEAP = 60;
 
-    /**
-     * Drops the largest projection that is idle or, for a join index, that has no origin or that it supersedes. False if there is none
-     * worth dropping.
-     */
+    /** While columns are short of room, a projection goes after so many idle ticks. */
+    private static final int TICKS_IDLE_IN_SHORTAGE = 60;
+
+    /** Drops the largest projection that gives way to this one. False if there is none worth dropping. */
     boolean evictFor(ProjectionDemand wanted) {
+        return evictLargest(demand -> !demand.equals(wanted) && givesWay(demand, wanted));
+    }
+
+    private static boolean givesWay(ProjectionDemand demand, ProjectionDemand wanted) {
+        boolean isIdle = demand.idleTicks() > ProjectionDemand.TICKS_UNTIL_IDLE;
+        if (demand.learner == null) {
+            return isIdle || wanted.learner != null;
+        } else if (wanted.learner == null) {
+            return isIdle;
+        } else if (demand.isLarge() && !wanted.hasRows()) {
+            // Joins are weighed against each other where room is granted.
+            return false;
+        }
+        return isIdle || demand.isOrphan() || wanted.claim.supersedes(demand.claim);
+    }
+
+    private boolean evictLargest(Predicate<ProjectionDemand> mayGo) {
         Optional<ProjectionDemand> largest = Stream.concat(plain.stream(), joined.stream())
-                .filter(demand -> demand.idleTicks() > ProjectionDemand.TICKS_UNTIL_IDLE
-                        || (wanted.learner != null && (demand.learner == null || wanted.supersedes(demand))))
+                .filter(mayGo)
                 .filter(demand -> demand.keeper.offHeapBytes() > workshop.pool().limitBytes() / EVICTED_SHARE)
                 .max(Comparator.comparingLong(demand -> demand.keeper.offHeapBytes()));
         largest.ifPresent(Precedence::evict);
@@ -41,8 +58,12 @@ record Precedence(
     }
 
     private static void evict(ProjectionDemand demand) {
-        demand.keeper.rest(ProjectionDemand.TICKS_UNTIL_IDLE);
-        demand.drop();
+        if (demand.learner != null && demand.isLarge()) {
+            demand.forget();
+        } else {
+            demand.keeper.rest(ProjectionDemand.TICKS_UNTIL_IDLE);
+            demand.drop();
+        }
     }
 
     /** Makes room on the heap for a learner's next keys, as far as other fields' dictionaries and other projections have it. */
@@ -107,9 +128,10 @@ record Precedence(
         }
         workshop.cache()
                 .leaveOffHeap(joined.stream()
-                        .filter(ProjectionDemand::isLarge)
-                        .mapToLong(
-                                index -> index.isPending() ? workshop.pool().limitBytes() : index.keeper.bytesToCome())
+                        .filter(index -> index.isLarge() && (index.hasRows() || index.isPending()))
+                        .mapToLong(index -> index.isPending() && index.precedesColumns()
+                                ? workshop.pool().limitBytes()
+                                : index.keeper.bytesToCome())
                         .sum());
         if (workshop.cache().noteJoinIndices(joined.stream().anyMatch(ProjectionDemand::isLarge))) {
             workshop.cache().replaceLargestDictionary(field -> !isJoined(field));
@@ -117,13 +139,26 @@ record Precedence(
         return crowded;
     }
 
+    /** Whether the columns that scans lack matter more. The join index that was last in use stays, as over a quiet night. */
+    private boolean isSpare(ProjectionDemand demand) {
+        return demand.learner == null
+                ? demand.idleTicks() > TICKS_IDLE_IN_SHORTAGE
+                : demand.idleTicks() > ProjectionDemand.TICKS_UNTIL_IDLE
+                        && joined.stream()
+                                .anyMatch(other ->
+                                        other.isLarge() && other.hasRows() && other.claim.supersedes(demand.claim));
+    }
+
     /** About once a second. */
     void maintain() {
         learners.stream()
                 .filter(learner -> !learner.isFull() && learner.ids().dictionary() != null)
                 .forEach(this::makeRoomFor);
+        if (workshop.cache().isShort()) {
+            evictLargest(this::isSpare);
+        }
         boolean expected = workshop.cache().expectsJoinIndex()
-                || joined.stream().anyMatch(index -> index.isLarge() && index.isPending());
+                || joined.stream().anyMatch(index -> index.isLarge() && (index.isPending() || index.isWorthAwaiting()));
         // Joins ask for these only while they lack their index, which needs the cores and the memory.
         plain.stream()
                 .filter(demand -> demand.isLarge()

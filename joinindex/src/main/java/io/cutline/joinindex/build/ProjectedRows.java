@@ -40,7 +40,11 @@ public record ProjectedRows(
         }
     }
 
-    /** What a search may look at. */
+    /**
+     * What a search may look at.
+     *
+     * @param numbers null if the scan only shares the rows of another origin
+     */
     public record Scope(
             Slabs slabs,
             KeyIds ids,

@@ -64,7 +64,9 @@ final class Projection implements AutoCloseable {
 
     private final PartRows source;
     private final Slabs slabs;
-    private final NumberDirectory numbers;
+
+    /** Stands for it in the readers of a cut, which slow scans keep after it has been dropped. */
+    private final Object identity = new Object();
 
     private final ColumnCache cache;
     private volatile Map<LiveShard, Member> members = Map.of();
@@ -72,16 +74,10 @@ final class Projection implements AutoCloseable {
     /** The ends of the last rounds, the newest first. Nearly every cut has passed the second, which is a second or two ago. */
     private volatile List<Sight> rounds = Collections.nCopies(2, new Sight(new long[0], 0));
 
-    /** @param originShards 0 if it has no origin */
-    Projection(SharedField key, KeyIds ids, Slabs slabs, int originShards, ColumnCache cache) {
-        numbers = new NumberDirectory(originShards);
+    Projection(SharedField key, KeyIds ids, Slabs slabs, ColumnCache cache) {
         this.source = new PartRows(key, ids);
         this.slabs = slabs;
         this.cache = cache;
-    }
-
-    NumberDirectory numbers() {
-        return numbers;
     }
 
     Slabs slabs() {
@@ -122,7 +118,11 @@ final class Projection implements AutoCloseable {
 
     /** Empty if it has none of the readers' shards with these fields and at their numbers, or if it has been closed. */
     Optional<ProjectedRows> read(
-            List<ShardReader> readers, Set<SharedField> fields, ProjectedRows.Search search, AidWishes wanted) {
+            List<ShardReader> readers,
+            Set<SharedField> fields,
+            ProjectedRows.Search search,
+            NumberDirectory numbers,
+            AidWishes wanted) {
         Optional<Map<SharedField, Stored>> columns = columnsFor(readers, fields);
         if (columns.isEmpty()) {
             return Optional.empty();
@@ -145,7 +145,7 @@ final class Projection implements AutoCloseable {
 
     /** Those that an earlier scan at this cut has found, if they serve all the readers. */
     private ReadMembers membersFor(List<ShardReader> readers, Fitness fitness) {
-        AtomicReference<ReadMembers> kept = CutReaders.derive(readers, this, AtomicReference::new);
+        AtomicReference<ReadMembers> kept = CutReaders.derive(readers, identity, AtomicReference::new);
         ReadMembers known = kept.get();
         if (known == null || !known.others().isEmpty() || !known.allServe(fitness)) {
             known = findMembers(readers, fitness);
@@ -407,7 +407,7 @@ final class Projection implements AutoCloseable {
     }
 
     long heapBytes() {
-        return slabs.heapBytes() + numbers.heapBytes() + (slabs.homes().orderedSlabs() == 0 ? ids().heapBytes() : 0);
+        return slabs.heapBytes() + (slabs.homes().orderedSlabs() == 0 ? ids().heapBytes() : 0);
     }
 
     /** Frees each slab as soon as no scan is reading it. */

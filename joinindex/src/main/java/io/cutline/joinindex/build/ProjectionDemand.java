@@ -4,6 +4,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.cpu.Effort;
 import io.cutline.core.data.Column;
+import io.cutline.joinindex.slab.NumberDirectory;
 import io.cutline.shard.ProjectionMode;
 import io.cutline.shard.Scanner;
 import io.cutline.shard.ShardReader;
@@ -62,10 +63,14 @@ final class ProjectionDemand {
 
     private static final int MOST_TICKS_BEFORE_JOIN_INDEX = 4;
 
-    /** A join index is superseded once joins by its key have asked for another so often, and for it not in so many ticks. */
-    private static final int JOINS_OF_SUCCESSOR = 32;
+    /** One that shares rows inherits them once joins have asked for it so often, and not for their owner. */
+    private static final int JOINS_OF_HEIR = 32;
 
-    private static final int TICKS_UNTIL_SUPERSEDED = 30;
+    /** Joins that come back to a former owner within so many ticks find its keys still known. */
+    private static final int TICKS_OF_FORMER_OWNER = 15;
+
+    /** The rows of a deleted origin wait so long for a new edition, which must first be numbered. */
+    private static final int TICKS_OF_ORPHAN = 300;
 
     private static final int TICKS_UNTIL_AWAITED = 2;
     private static final int SCANS_OF_TAKEOVER = 200;
@@ -104,6 +109,9 @@ final class ProjectionDemand {
     /** Null unless it is for a join index. */
     final KeyTranslator learner;
 
+    /** Null unless it is for a join index. */
+    final RoomClaim claim;
+
     final WantedColumns wanted;
     final ProjectionMaintainer keeper;
 
@@ -137,11 +145,20 @@ final class ProjectionDemand {
 
     private volatile long namedAtTick;
 
-    /** Lists of keys ask for a join index too, but only joins count here. */
-    private volatile long joinedAtTick;
+    /** While it has no rows: the join index by the same key whose rows its joins read, or null. */
+    private volatile ProjectionDemand lender;
 
-    /** How many joins have had to do without it. */
-    private final AtomicLong joinsWithout = new AtomicLong();
+    /** How many joins have asked for it since the last that asked for its lender. */
+    private final AtomicLong joinsAlone = new AtomicLong();
+
+    /** Whether its next work is to take its lender's rows. */
+    private volatile boolean inheriting;
+
+    /** Whether an heir waits for its work to end. */
+    private volatile boolean awaited;
+
+    private volatile boolean wasOwner;
+    private volatile long orphanedAtTick = -1;
 
     private long chargedBytes;
     private final AtomicLong served = new AtomicLong();
@@ -154,19 +171,21 @@ final class ProjectionDemand {
             UUID index,
             SharedField key,
             KeyTranslator learner,
+            RoomClaim claim,
             Semaphore builder,
             Predicate<ProjectionDemand> evictFor) {
         this.workshop = workshop;
         this.index = index;
         this.key = key;
         this.learner = learner;
+        this.claim = claim;
         this.builder = builder;
         wanted = new WantedColumns(workshop.cache());
-        keeper = new ProjectionMaintainer(workshop, index, key, wanted, learner, () -> evictFor.test(this));
+        keeper = new ProjectionMaintainer(
+                workshop, index, key, wanted, learner, () -> evictFor.test(this), this::precedesColumns);
         followedAtNanos = workshop.nanoTime().getAsLong();
         firstAskedAtTick = workshop.tick();
         sufficedAtTick = firstAskedAtTick;
-        joinedAtTick = firstAskedAtTick;
         askedAtTick = workshop.tick();
         long rows = Workshop.rowsOf(workshop.shardsOf(index, key));
         large = rows >= workshop.manyRows();
@@ -179,11 +198,16 @@ final class ProjectionDemand {
         scansSinceBuild.addAndGet(scans);
     }
 
-    void noteNamed(List<KeyTranslator> learners, List<List<Extent>> extents) {
-        joinedAtTick = workshop.tick();
-        if (keeper.projection().isEmpty()) {
-            joinsWithout.incrementAndGet();
+    /** Lists of keys ask for a join index too, but only joins count here. */
+    void noteJoin() {
+        claim.noteJoin();
+        if (lender != null) {
+            joinsAlone.incrementAndGet();
         }
+    }
+
+    void noteNamed(List<KeyTranslator> learners, List<List<Extent>> extents) {
+        noteJoin();
         for (int i = 0; large && i < learners.size(); i++) {
             named.put(learners.get(i), extents.get(i));
             namedAtTick = workshop.tick();
@@ -207,7 +231,7 @@ final class ProjectionDemand {
 
     /** With the keys of a join index, and what it has learnt of them. */
     long heapBytes() {
-        return keeper.projection().map(Projection::heapBytes).orElse(0L)
+        return keeper.heapBytes()
                 + Stream.concat(Stream.ofNullable(learner), wanted.links().stream())
                         .mapToLong(KeyTranslator::heapBytesWithKeys)
                         .sum();
@@ -219,16 +243,11 @@ final class ProjectionDemand {
                 .flatMap(member -> member.columns().stream())
                 .map(column -> column.field().column())
                 .toList();
-        ProjectionState.Stage stage = keeper.serves()
-                ? ProjectionState.Stage.READY
-                : learner != null && learner.isStarting() && !learner.isFull()
-                        ? ProjectionState.Stage.LEARNING
-                        : working.isLocked() ? ProjectionState.Stage.BUILDING : ProjectionState.Stage.WAITING;
         return new ProjectionState(
                 index,
                 key.column(),
                 Optional.ofNullable(learner).map(KeyTranslator::origin),
-                stage,
+                stage(),
                 held,
                 wanted.fields().stream()
                         .map(SharedField::column)
@@ -237,14 +256,138 @@ final class ProjectionDemand {
                 keeper.offHeapBytes(),
                 heapBytes(),
                 learner == null ? 0 : savedBytes,
-                learner != null && learner.isFull() ? Optional.of("has no heap for its keys") : keeper.problem());
+                learner != null && learner.isFull() ? Optional.of("has no heap for its keys") : problem());
     }
 
-    /** Whether the joins by another join index's key have turned to this one's origin, as they do when an alias moves. */
-    boolean supersedes(ProjectionDemand other) {
-        return key.equals(other.key)
-                && joinsWithout.get() >= JOINS_OF_SUCCESSOR
-                && joinedAtTick - other.joinedAtTick > TICKS_UNTIL_SUPERSEDED;
+    private ProjectionState.Stage stage() {
+        if (keeper.serves()) {
+            return ProjectionState.Stage.READY;
+        } else if (learner != null && learner.isStarting() && !learner.isFull()) {
+            return ProjectionState.Stage.LEARNING;
+        } else if (lender != null && !claim.isGranted()) {
+            return keeper.hasNumbers() ? ProjectionState.Stage.SHARING : ProjectionState.Stage.LEARNING;
+        }
+        return working.isLocked() ? ProjectionState.Stage.BUILDING : ProjectionState.Stage.WAITING;
+    }
+
+    private Optional<String> problem() {
+        return Optional.ofNullable(claim).flatMap(RoomClaim::refusal).or(keeper::problem);
+    }
+
+    boolean hasRows() {
+        return keeper.projection().isPresent();
+    }
+
+    /** The one whose rows its scans read, which is itself unless it shares. */
+    ProjectionDemand owner() {
+        ProjectionDemand other = lender;
+        return other == null || hasRows() ? this : other;
+    }
+
+    boolean shares() {
+        return !owner().equals(this);
+    }
+
+    boolean precedesColumns() {
+        return claim != null && claim.grant() == RoomClaim.Grant.BEFORE_COLUMNS;
+    }
+
+    /** Whether joins by this learner's numbers could read its rows. */
+    boolean canLendTo(KeyTranslator other) {
+        return large
+                && !forgotten
+                && !other.equals(learner)
+                && other.field().equals(key)
+                && keeper.projection()
+                        .filter(kept -> kept.ids().agreesWith(other.ids()))
+                        .isPresent();
+    }
+
+    /** @param other may be null */
+    void shareRowsOf(ProjectionDemand other) {
+        lender = other;
+    }
+
+    /** Gives back a grant that has proved too small, and asks for one while it has none. About once a second. */
+    void reviewGrant(RoomGrants grants) {
+        if (!large || forgotten || hasRows() || inheriting || workshop.mode().isForced()) {
+            return;
+        }
+        if (claim.grant() == RoomClaim.Grant.BESIDE_COLUMNS && (keeper.problem().isPresent() || learner.isFull())) {
+            claim.refuse(keeper.problem().orElse("has no heap for its keys"), TICKS_UNTIL_IDLE);
+            keeper.forgetProblem();
+        } else if (!claim.isGranted() && claim.mayBeWeighed() && claim.idleTicks() <= 1) {
+            grants.weigh(claim);
+        }
+        if (!claim.isGranted() && !shares()) {
+            forget();
+        }
+    }
+
+    /**
+     * Sets about taking its lender's rows, if joins have turned from that origin to this one, as they do when an alias moves or a reshape
+     * switches. About once a second.
+     */
+    void inheritIfDue() {
+        ProjectionDemand owner = owner();
+        if (!shares() || owner.claim.idleTicks() <= 1) {
+            joinsAlone.set(0);
+            return;
+        }
+        // Two origins that take turns are better off with rows of their own, where there is room.
+        boolean isHeir = (!claim.isGranted() && claim.supersedes(owner.claim))
+                || (isEditionOf(owner) && (owner.isOrphan() || joinsAlone.get() >= JOINS_OF_HEIR));
+        if (isHeir && !inheriting && !learner.isStarting() && !learner.isFull() && !(wasOwner && claim.isGranted())) {
+            inheriting = true;
+            drops.incrementAndGet();
+        }
+    }
+
+    /** Whether its origin looks like another copy of that one's, so that the rows lie about as it would have them. */
+    private boolean isEditionOf(ProjectionDemand other) {
+        long keys = learner.order().keys();
+        long otherKeys = other.learner.order().keys();
+        return learner.origin().key().name().equals(other.learner.origin().key().name())
+                && keys <= 2 * otherKeys
+                && otherKeys <= 2 * keys;
+    }
+
+    private void inherit() {
+        ProjectionDemand owner = owner();
+        try {
+            owner.awaited = true;
+            owner.pressed = true;
+            owner.alone(() -> {}, () -> {
+                if (!hasRows() && !forgotten && owner.canLendTo(learner)) {
+                    owner.handOver(this);
+                }
+            });
+        } finally {
+            owner.awaited = false;
+            inheriting = false;
+        }
+    }
+
+    private void handOver(ProjectionDemand heir) {
+        heir.claim.grant(precedesColumns() ? RoomClaim.Grant.BEFORE_COLUMNS : RoomClaim.Grant.BESIDE_COLUMNS);
+        keeper.handOver(heir.keeper);
+        lender = heir;
+        wasOwner = true;
+        claim.grant(RoomClaim.Grant.NONE);
+        charge();
+        heir.charge();
+    }
+
+    /** Says that its origin has been deleted, and whether its rows should wait for a new edition, since joins were using them. */
+    boolean outlivesOrigin() {
+        if (orphanedAtTick < 0 && (idleTicks() < TICKS_TOLD || workshop.cache().expectsJoinIndex())) {
+            orphanedAtTick = workshop.tick();
+        }
+        return large && hasRows() && isOrphan() && workshop.tick() - orphanedAtTick < TICKS_OF_ORPHAN;
+    }
+
+    boolean isOrphan() {
+        return orphanedAtTick >= 0;
     }
 
     boolean isLarge() {
@@ -253,11 +396,21 @@ final class ProjectionDemand {
 
     /** Whether it is a join index that is yet to be built, and nothing is known to stand in its way. */
     boolean isPending() {
-        return keeper.projection().isEmpty() && !keeper.isResting() && !learner.isFull();
+        return claim.isGranted()
+                && !hasRows()
+                && !keeper.isResting()
+                && !learner.isFull()
+                && (keeper.problem().isEmpty() || scansSinceBuild.get() > 0);
     }
 
     /** The first joins that lack it are not kept waiting, since there may be no more. */
     boolean isWorthAwaiting() {
+        if (shares()) {
+            return !keeper.hasNumbers()
+                    && (learner.isStarting() || keeper.lacksNumbers())
+                    && !learner.isFull()
+                    && workshop.tick() - firstAskedAtTick < TICKS_UNTIL_IDLE;
+        }
         if (large
                 && keeper.projection().isPresent()
                 && Stream.concat(Stream.of(learner), wanted.links().stream())
@@ -324,8 +477,11 @@ final class ProjectionDemand {
         if (workshop.mode().isForced()) {
             force(readers);
         }
-        followAhead();
-        Optional<ProjectedRows> found = keeper.projection().flatMap(kept -> kept.read(readers, fields, search, wanted));
+        ProjectionDemand owner = owner();
+        NumberDirectory numbers = owner.equals(this) ? keeper.numbers() : null;
+        owner.followAhead();
+        Optional<ProjectedRows> found =
+                owner.keeper.projection().flatMap(kept -> kept.read(readers, fields, search, numbers, owner.wanted));
         if (found.isPresent() && large) {
             served.incrementAndGet();
             key.servedAt(workshop.tick());
@@ -418,6 +574,9 @@ final class ProjectionDemand {
     }
 
     private void work(boolean builds, ToLongFunction<LiveShard> start, int threads) {
+        if (inheriting) {
+            inherit();
+        }
         int dropsBefore = drops.get();
         Crew crew = new Crew(threads, () -> {
             if (!pressed) {
@@ -427,8 +586,11 @@ final class ProjectionDemand {
                 throw new CancellationException();
             }
         });
+        if (lacksSharedNumbers()) {
+            keeper.attempt(ProjectionMaintainer.Step.TIDY, () -> keeper.followNumbers(crew.checkpoint()));
+        }
         keeper.attempt(ProjectionMaintainer.Step.AID, () -> wanted.links().forEach(KeyTranslator::renewLink));
-        if (builds) {
+        if (builds && (claim == null || claim.isGranted())) {
             keeper.attempt(ProjectionMaintainer.Step.BUILD, () -> keeper.build(start, crew));
             // The scans that asked for a column which must be copied in another way need not ask again.
             if (keeper.isResting() || !keeper.lacksRows(workshop.shardsOf(index, key))) {
@@ -438,6 +600,10 @@ final class ProjectionDemand {
         keeper.attempt(ProjectionMaintainer.Step.TIDY, () -> keeper.tidy(crew.checkpoint()));
         keeper.attempt(ProjectionMaintainer.Step.AID, () -> keeper.aid(crew));
         charge();
+    }
+
+    private boolean lacksSharedNumbers() {
+        return shares() && keeper.lacksNumbers() && !learner.isLearningFirstKeys();
     }
 
     private void followAhead() {
@@ -457,9 +623,7 @@ final class ProjectionDemand {
     /** Follows, and starts any work that is due. About once a second. Says whether it is still worth keeping. */
     boolean maintain() {
         List<LiveShard> shards = workshop.shardsOf(index, key);
-        if (forgotten
-                || shards.isEmpty()
-                || idleTicks() > (learner == null ? TICKS_UNTIL_IDLE : TICKS_UNTIL_JOIN_IDLE)) {
+        if (forgotten || shards.isEmpty() || idleTicks() > ticksUntilForgotten()) {
             forget();
             return false;
         }
@@ -487,9 +651,16 @@ final class ProjectionDemand {
         return true;
     }
 
+    private int ticksUntilForgotten() {
+        if (learner != null && (hasRows() || scheduled)) {
+            return TICKS_UNTIL_JOIN_IDLE;
+        }
+        return wasOwner ? TICKS_OF_FORMER_OWNER : TICKS_UNTIL_IDLE;
+    }
+
     /** Starts any work that is due, unless some is under way. */
     synchronized void schedule() {
-        pressed = large && (!keeper.serves() || isUrgent());
+        pressed = large && (awaited || !keeper.serves() || isUrgent());
         if (scheduled || forgotten || working.isLocked()) {
             return;
         }
@@ -497,7 +668,7 @@ final class ProjectionDemand {
         long rows = Workshop.rowsOf(shards);
         boolean builds =
                 !keeper.isResting() && isWorthBuilding(rows) && keeper.lacksRows(shards) && builder.tryAcquire();
-        if (!builds && !keeper.isUntidy()) {
+        if (!builds && !inheriting && !lacksSharedNumbers() && !keeper.isUntidy()) {
             return;
         }
         boolean canWait = large && !workshop.mode().isForced() && (!builds || keeper.serves()) && !isUrgent();
@@ -515,7 +686,8 @@ final class ProjectionDemand {
 
     /** Whether its upkeep must not wait for idle cores, since the cores are busy for want of it. */
     private boolean isUrgent() {
-        return keeper.lagsBehindOrigin()
+        return shares()
+                || keeper.lagsBehindOrigin()
                 || keeper.lacksLinks()
                 || keeper.projection()
                         .filter(kept -> kept.isCrowded() || kept.slabs().isCostly())
@@ -536,6 +708,8 @@ final class ProjectionDemand {
                         && askedAtTick - firstAskedAtTick >= rows / ROWS_PER_TICK
                 : ((scansSinceBuild.get() > 0 && hasWaitedForJoins(rows))
                                 || keeper.projection().isPresent())
+                        && claim.isGranted()
+                        && !inheriting
                         && !learner.isStarting()
                         && !learner.isFull();
     }
@@ -549,18 +723,26 @@ final class ProjectionDemand {
     /** Frees the projection as soon as no scan is reading it. */
     void drop() {
         drops.incrementAndGet();
-        joinsWithout.set(0);
         keeper.replace(null);
+        keeper.forgetNumbers();
         charge();
+    }
+
+    boolean isForgotten() {
+        return forgotten;
     }
 
     void forget() {
         forgotten = true;
+        lender = null;
+        if (claim != null && (claim.isGranted() || wasOwner)) {
+            claim.grant(RoomClaim.Grant.NONE);
+        }
         drop();
     }
 
     private synchronized void charge() {
-        long bytes = keeper.projection().map(Projection::heapBytes).orElse(0L);
+        long bytes = forgotten ? 0 : keeper.heapBytes();
         workshop.cache().chargeProjections(bytes - chargedBytes);
         chargedBytes = bytes;
     }

@@ -5,6 +5,7 @@ import io.cutline.core.data.Column;
 import io.cutline.joinindex.slab.Aids;
 import io.cutline.joinindex.slab.Homes;
 import io.cutline.joinindex.slab.KeyOrder;
+import io.cutline.joinindex.slab.NumberDirectory;
 import io.cutline.joinindex.slab.Rewrite;
 import io.cutline.joinindex.slab.Slabs;
 import io.cutline.joinindex.slab.Stored;
@@ -44,6 +45,9 @@ final class ProjectionMaintainer {
     private static final int BYTES_PER_CODE = 3;
     private static final int BYTES_PER_TEXT = 6;
 
+    /** What a key's home, slot and number take of the heap. */
+    private static final int HEAP_BYTES_PER_KEY = 16;
+
     private static final int FEW_KEYWORDS = 1 << 16;
     private static final int MOST_LAGGING_SHARDS = 2;
     private static final int MOST_LAGGING_CHANGES = 1 << 14;
@@ -72,14 +76,24 @@ final class ProjectionMaintainer {
     /** Frees other projections that matter less, and says whether there were any. */
     private final BooleanSupplier evict;
 
+    /** Whether the columns in use give way to it. */
+    private final BooleanSupplier precedesColumns;
+
     private volatile Projection projection;
+    private volatile NumberDirectory numbers;
     private volatile String problem;
 
     /** Until then its rows are not laid out afresh, since there was no room for them twice. */
     private volatile long layoutKeptUntilTick;
 
+    /** Until then its rows are another origin's, which may not suit this one at all. */
+    private volatile long inheritedUntilTick;
+
     /** By step. One that fails does not hold up the others. */
     private final AtomicLongArray nextTryTicks = new AtomicLongArray(Step.values().length);
+
+    /** By step. Until then it waits for the collector to free the columns that have given way to it. */
+    private final AtomicLongArray collectedByTicks = new AtomicLongArray(Step.values().length);
 
     ProjectionMaintainer(
             Workshop workshop,
@@ -87,13 +101,55 @@ final class ProjectionMaintainer {
             SharedField key,
             WantedColumns wanted,
             KeyTranslator learner,
-            BooleanSupplier evict) {
+            BooleanSupplier evict,
+            BooleanSupplier precedesColumns) {
         this.workshop = workshop;
         this.index = index;
         this.key = key;
         this.wanted = wanted;
         this.learner = learner;
         this.evict = evict;
+        this.precedesColumns = precedesColumns;
+        forgetNumbers();
+    }
+
+    NumberDirectory numbers() {
+        return numbers;
+    }
+
+    void forgetNumbers() {
+        numbers = new NumberDirectory(learner == null ? 0 : learner.origin().shards());
+    }
+
+    /** Whether keys can be located in every shard of the origin. */
+    boolean hasNumbers() {
+        return numbers.followsAll();
+    }
+
+    /** Whether {@link #followNumbers} has anything to do. */
+    boolean lacksNumbers() {
+        return learner != null && !numbers.notFollowed(learner.current()).isEmpty();
+    }
+
+    void followNumbers(Runnable checkpoint) {
+        if (learner != null) {
+            numbers.follow(learner.current(), learner.ids().size(), checkpoint);
+        }
+    }
+
+    /** Gives its rows, if it has any, to one whose keys have the same ids. No work may be under way on either. */
+    synchronized void handOver(ProjectionMaintainer heir) {
+        projection().ifPresent(kept -> {
+            heir.wanted.inherit(wanted);
+            heir.problem = null;
+            heir.inheritedUntilTick = workshop.tick() + ProjectionDemand.TICKS_UNTIL_IDLE;
+            heir.replace(kept);
+            projection = null;
+        });
+    }
+
+    long heapBytes() {
+        return numbers.heapBytes() + projection().map(Projection::heapBytes).orElse(0L);
     }
 
     Optional<Projection> projection() {
@@ -113,6 +169,10 @@ final class ProjectionMaintainer {
         return Optional.ofNullable(problem);
     }
 
+    void forgetProblem() {
+        problem = null;
+    }
+
     /** Whether builds are waiting after a failure. */
     boolean isResting() {
         return isResting(Step.BUILD);
@@ -120,7 +180,9 @@ final class ProjectionMaintainer {
 
     @SuppressWarnings("EnumOrdinal")
     private boolean isResting(Step step) {
-        return workshop.tick() < nextTryTicks.get(step.ordinal());
+        return workshop.tick() < nextTryTicks.get(step.ordinal())
+                || (workshop.tick() < collectedByTicks.get(step.ordinal())
+                        && workshop.cache().exceedsOffHeapGuarantee());
     }
 
     void rest(long ticks) {
@@ -205,6 +267,7 @@ final class ProjectionMaintainer {
     }
 
     /** Says whether there will be more for the next try. */
+    @SuppressWarnings("EnumOrdinal")
     private boolean findRoom(Step step) {
         // Upkeep that only makes joins cheaper can wait, and must not take what they use.
         boolean canWait = (step == Step.TIDY || step == Step.AID)
@@ -221,8 +284,10 @@ final class ProjectionMaintainer {
         if (evict.getAsBoolean()) {
             return true;
         }
-        boolean vacated = learner != null && workshop.cache().vacateOffHeap(canWait ? bytesToCome() : Long.MAX_VALUE);
-        rest(step, vacated ? TICKS_FOR_COLLECTOR : 0);
+        boolean vacated = precedesColumns.getAsBoolean()
+                ? workshop.cache().vacateOffHeap(canWait ? bytesToCome() : Long.MAX_VALUE)
+                : learner != null && workshop.cache().dropIdleOffHeap();
+        collectedByTicks.set(step.ordinal(), workshop.tick() + (vacated ? TICKS_FOR_COLLECTOR : 0));
         return vacated;
     }
 
@@ -259,6 +324,9 @@ final class ProjectionMaintainer {
         } else if (!buildAfresh(shards, start, columns, crew)) {
             return;
         }
+        if (learner != null && !lacksRows(shards)) {
+            workshop.cache().endVacancy();
+        }
         if (columns.equals(wanted.columns())
                 && lacksRows(shards.stream().filter(shard -> !shard.isClosed()).toList())) {
             // A shard has left again, since its writes came faster than they could be followed.
@@ -278,8 +346,11 @@ final class ProjectionMaintainer {
     private boolean buildAfresh(
             List<LiveShard> shards, ToLongFunction<LiveShard> start, List<Stored> columns, Crew crew) {
         long rows = Workshop.rowsOf(shards);
+        long heapBytes = 0;
         try {
-            requireRoom(rows * (BYTES_PER_ROW + bytesOf(columns)));
+            requireRoom(bytesToBuild(rows, columns));
+            heapBytes = HEAP_BYTES_PER_KEY * order().keys();
+            workshop.cache().chargeProjections(heapBytes);
             Projection fresh = create(rows, crew.checkpoint());
             try {
                 admit(fresh, shards, start, columns, crew);
@@ -290,6 +361,14 @@ final class ProjectionMaintainer {
             replace(fresh);
             return true;
         } catch (NoRoomException e) {
+            if (workshop.tick() < inheritedUntilTick && projection().isPresent()) {
+                LOG.info(
+                        "A join index by {} is built again, since its new origin has other classes",
+                        key.column().name());
+                inheritedUntilTick = 0;
+                replace(null);
+                throw e;
+            }
             layoutKeptUntilTick = workshop.tick() + TICKS_OF_KEPT_LAYOUT;
             if (sound(rows).isEmpty()) {
                 layoutKeptUntilTick = 0;
@@ -299,6 +378,8 @@ final class ProjectionMaintainer {
                     "A projection by {} keeps its layout, for lack of room to lay it out afresh",
                     key.column().name());
             return false;
+        } finally {
+            workshop.cache().chargeProjections(-heapBytes);
         }
     }
 
@@ -308,7 +389,9 @@ final class ProjectionMaintainer {
                 .filter(field -> !field.equals(key) && !wanted.fields().contains(field) && isNarrow(field))
                 .toList();
         long bytes = rows * (BYTES_PER_ROW + bytesOf(wanted.columns()) + bytesOf(Lists.transform(others, Stored::of)));
-        if (bytes < workshop.pool().limitBytes() / 8 * 7) {
+        long takenBytes = workshop.pool().usedBytes() - offHeapBytes();
+        if (precedesColumns.getAsBoolean()
+                && takenBytes + bytes < workshop.pool().limitBytes() / 8 * 7) {
             wanted.adopt(others, List.of(), List.of());
         }
     }
@@ -324,9 +407,14 @@ final class ProjectionMaintainer {
                                         || field.dictionary().size() < FEW_KEYWORDS)));
     }
 
+    /** A guess at what so many rows take of native memory. */
+    static long bytesToBuild(long rows, List<Stored> columns) {
+        return rows * (BYTES_PER_ROW + bytesOf(columns));
+    }
+
     /** What it is yet to take of native memory, to be built and to rewrite its slabs. */
     long bytesToCome() {
-        long whole = Workshop.rowsOf(workshop.shardsOf(index, key)) * (BYTES_PER_ROW + bytesOf(wanted.columns()));
+        long whole = bytesToBuild(Workshop.rowsOf(workshop.shardsOf(index, key)), wanted.columns());
         return Math.max(0, whole - offHeapBytes()) + whole / REWRITTEN_SHARE;
     }
 
@@ -343,8 +431,7 @@ final class ProjectionMaintainer {
 
     /** One with these slabs and no members. It frees them if it fails. */
     Projection over(Slabs slabs, KeyIds ids, Runnable checkpoint) {
-        var fresh = new Projection(
-                key, ids, slabs, learner == null ? 0 : learner.origin().shards(), workshop.cache());
+        var fresh = new Projection(key, ids, slabs, workshop.cache());
         try {
             follow(fresh, checkpoint);
             return fresh;
@@ -356,10 +443,8 @@ final class ProjectionMaintainer {
 
     /** Takes in the origin's new epochs and changes of class. No row moves. */
     private void follow(Projection kept, Runnable checkpoint) {
-        KeyOrder order = order();
-        kept.slabs().homes().follow(order, checkpoint);
-        kept.numbers()
-                .follow(order.numberings(), learner == null ? 0 : kept.ids().size(), checkpoint);
+        kept.slabs().homes().follow(order(), checkpoint);
+        followNumbers(checkpoint);
     }
 
     /** Shards that join again have their rows twice for a while, so they take turns where room is short. */
@@ -474,7 +559,7 @@ final class ProjectionMaintainer {
     boolean lagsBehindOrigin() {
         KeyOrder order = order();
         return projection()
-                .filter(kept -> kept.numbers().notFollowed(order.numberings()).size() > MOST_LAGGING_SHARDS
+                .filter(kept -> numbers.notFollowed(order.numberings()).size() > MOST_LAGGING_SHARDS
                         || kept.slabs().homes().lagsBy(order, MOST_LAGGING_CHANGES)
                         || (workshop.tick() >= layoutKeptUntilTick
                                 && kept.slabs().homes().isScatteredFor(order)))
@@ -496,10 +581,9 @@ final class ProjectionMaintainer {
                     Slabs slabs = kept.slabs();
                     Rewrite rewrite = plan(kept, () -> {});
                     KeyOrder order = order();
-                    boolean worn =
-                            !kept.numbers().notFollowed(order.numberings()).isEmpty()
-                                    || slabs.homes().lagsBehind(order)
-                                    || IntStream.range(0, slabs.count()).anyMatch(slab -> slabs.isDue(slab, rewrite));
+                    boolean worn = lacksNumbers()
+                            || slabs.homes().lagsBehind(order)
+                            || IntStream.range(0, slabs.count()).anyMatch(slab -> slabs.isDue(slab, rewrite));
                     boolean unaided =
                             wanted.links().stream().anyMatch(KeyTranslator::isLinkDue) || !slabs.have(rewrite.aids());
                     return (worn && !isResting(Step.TIDY)) || (unaided && !isResting(Step.AID));

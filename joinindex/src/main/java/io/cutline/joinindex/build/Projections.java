@@ -65,8 +65,13 @@ public final class Projections implements AutoCloseable {
 
     private final Workshop workshop;
     private final Precedence precedence;
+    private final RoomGrants grants;
     private final Map<SharedField, ProjectionDemand> plain = new ConcurrentHashMap<>();
     private final Map<Joint, ProjectionDemand> joined = new ConcurrentHashMap<>();
+
+    /** One for each join index, and for each that has lately been refused. They change under this map's lock, as do the join indices. */
+    private final Map<Joint, RoomClaim> claims = new ConcurrentHashMap<>();
+
     private final Map<Joint, KeyTranslator> learners = new ConcurrentHashMap<>();
     private final Semaphore plainBuilder = new Semaphore(1);
     private final Semaphore joinBuilder = new Semaphore(1);
@@ -92,6 +97,7 @@ public final class Projections implements AutoCloseable {
             LongSupplier nanoTime) {
         workshop = new Workshop(mode, manyRows, cache, pool, shards, helper, builders, nanoTime);
         precedence = new Precedence(workshop, plain.values(), joined.values(), learners.values());
+        grants = new RoomGrants(workshop, joined.values());
     }
 
     public ProjectionMode mode() {
@@ -136,7 +142,7 @@ public final class Projections implements AutoCloseable {
                 own = plain.computeIfAbsent(
                         need.key(),
                         key -> new ProjectionDemand(
-                                workshop, indexOf(readers), key, null, plainBuilder, precedence::evictFor));
+                                workshop, indexOf(readers), key, null, null, plainBuilder, precedence::evictFor));
             }
         }
         return Optional.ofNullable(own);
@@ -151,12 +157,14 @@ public final class Projections implements AutoCloseable {
 
     /** One that has been built, or that nothing is known to stand in the way of. */
     private Optional<ProjectionDemand> joinIndexBy(SharedField key) {
+        ProjectionDemand pending = null;
         for (ProjectionDemand demand : joined.values()) {
-            if (demand.key.equals(key) && (demand.keeper.projection().isPresent() || demand.isPending())) {
+            if (demand.key.equals(key) && demand.hasRows()) {
                 return Optional.of(demand);
             }
+            pending = demand.key.equals(key) && demand.isPending() ? demand : pending;
         }
-        return Optional.empty();
+        return Optional.ofNullable(pending);
     }
 
     private static UUID indexOf(List<ShardReader> readers) {
@@ -222,6 +230,13 @@ public final class Projections implements AutoCloseable {
                 .anyMatch(demand -> wanted.test(demand.index, demand.learner.origin()) && demand.isWorthAwaiting());
     }
 
+    /** As {@link io.cutline.shard.join.Readiness#lackOfRoom}. */
+    public Optional<String> lackOfRoom(UUID original, UUID copy) {
+        synchronized (claims) {
+            return grants.lackOfRoomForCopy(original, copy);
+        }
+    }
+
     public List<WarmHints.Join> wishes(UUID index) {
         return joined.values().stream()
                 .filter(demand -> demand.index.equals(index))
@@ -254,24 +269,84 @@ public final class Projections implements AutoCloseable {
             return;
         }
         Function<Column, SharedField> fields = column -> workshop.cache().field(index, column);
+        WarmHints.Key driving = wish.keys().getFirst();
+        List<SharedField> read = wish.read().stream().map(fields).toList();
+        ProjectionDemand demand = admit(
+                        index, new Joint(fields.apply(driving.column()), driving.origin()), read, driving.extents())
+                .orElse(null);
+        if (demand == null) {
+            return;
+        }
         List<KeyTranslator> all = new ArrayList<>();
         for (WarmHints.Key key : wish.keys()) {
-            SharedField field = fields.apply(key.column());
-            all.add(learner(field, key.origin(), () -> new KeyIds(field, workshop.cache())));
+            all.add(all.isEmpty() ? demand.learner : learner(fields.apply(key.column()), key.origin()));
             all.getLast().notice(key.extents());
             key.classes().ifPresent(all.getLast().follower()::prepareFor);
         }
-        joinIndex(index, all.getFirst())
-                .adopt(
-                        wish.read().stream().map(fields).toList(),
-                        wish.filtered().stream().map(fields).toList(),
-                        all.subList(1, all.size()));
+        demand.noteJoin();
+        demand.adopt(read, wish.filtered().stream().map(fields).toList(), all.subList(1, all.size()));
+    }
+
+    /** The join index for a join. Empty if it has neither room of its own nor rows to share. */
+    private Optional<ProjectionDemand> admit(
+            UUID index, Joint joint, Collection<SharedField> read, List<Extent> named) {
+        ProjectionDemand known = joined.get(joint);
+        if (known != null && known.claim.isGranted()) {
+            return Optional.of(known);
+        }
+        synchronized (claims) {
+            if (claims.size() >= MOST_KEYS && !claims.containsKey(joint)) {
+                return Optional.empty();
+            }
+            RoomClaim claim = claimOf(index, joint);
+            claim.noteJoin();
+            claim.noteSize(
+                    read,
+                    named.isEmpty()
+                            ? -1
+                            : named.stream().mapToLong(Extent::count).sum());
+            if (joined.containsKey(joint)) {
+                return Optional.of(joined.get(joint)).filter(demand -> !demand.isForgotten());
+            }
+            if (claim.mayBeWeighed()) {
+                grants.weigh(claim);
+            }
+            if (!claim.isGranted() && ownerBy(joint.field()).isEmpty()) {
+                return Optional.empty();
+            }
+            ProjectionDemand demand = joinIndex(claim, learner(joint.field(), joint.origin()));
+            findLender(demand);
+            return Optional.of(demand);
+        }
+    }
+
+    private RoomClaim claimOf(UUID index, Joint joint) {
+        return claims.computeIfAbsent(joint, _ -> new RoomClaim(workshop, index, joint.field(), joint.origin()));
+    }
+
+    /** A large join index by this field that has rows. */
+    private Optional<ProjectionDemand> ownerBy(SharedField field) {
+        return joined.values().stream()
+                .filter(demand -> demand.key.equals(field) && demand.isLarge() && demand.hasRows())
+                .findAny();
+    }
+
+    private void findLender(ProjectionDemand demand) {
+        demand.shareRowsOf(joined.values().stream()
+                .filter(other -> !demand.hasRows() && !mode().isForced() && other.canLendTo(demand.learner))
+                .findAny()
+                .orElse(null));
     }
 
     public List<ProjectionState> states() {
-        return demands()
-                .map(demand -> demand.state(
-                        saved.map(files -> files.bytesOf(demand.index)).orElse(0L)))
+        return Stream.concat(
+                        demands()
+                                .map(demand -> demand.state(saved.map(files -> files.bytesOf(demand.index))
+                                        .orElse(0L))),
+                        claims.entrySet().stream()
+                                .filter(claim -> !joined.containsKey(claim.getKey())
+                                        && claim.getValue().refusal().isPresent())
+                                .map(claim -> claim.getValue().state()))
                 .toList();
     }
 
@@ -307,32 +382,45 @@ public final class Projections implements AutoCloseable {
                         new Joint(keys.getFirst(), joins.getFirst().origin()))) {
             return Optional.empty();
         }
+        List<List<Extent>> extents = joins.stream()
+                .map(join -> join.sets().stream().map(NumberSet::extent).toList())
+                .toList();
+        ProjectionDemand demand = admit(
+                        indexOf(readers),
+                        new Joint(keys.getFirst(), joins.getFirst().origin()),
+                        need.fields(),
+                        extents.getFirst())
+                .orElse(null);
+        if (demand == null) {
+            return Optional.empty();
+        }
         List<KeyTranslator> all = IntStream.range(0, joins.size())
-                .mapToObj(i ->
-                        learner(keys.get(i), joins.get(i).origin(), () -> new KeyIds(keys.get(i), workshop.cache())))
+                .mapToObj(i -> i == 0
+                        ? demand.learner
+                        : learner(keys.get(i), joins.get(i).origin()))
                 .toList();
         for (int i = 0; i < joins.size(); i++) {
             joins.get(i).classes().ifPresent(all.get(i).follower()::notice);
         }
-        ProjectionDemand demand = joinIndex(indexOf(readers), all.getFirst());
         demand.ask(need, all.subList(1, all.size()), 1);
+        ProjectionDemand owner = demand.owner();
+        if (!owner.equals(demand) && !demand.claim.isGranted()) {
+            owner.ask(need, all.subList(1, all.size()), 1);
+        }
         for (int i = 0; i < joins.size(); i++) {
             KeyTranslator learner = all.get(i);
             joins.get(i).sets().forEach(set -> set.newest().ifPresent(learner::overhear));
         }
-        List<List<Extent>> extents = joins.stream()
-                .map(join -> join.sets().stream().map(NumberSet::extent).toList())
-                .toList();
         demand.noteNamed(all, extents);
         List<List<LearntNumbers>> numbers = IntStream.range(0, joins.size())
                 .mapToObj(i -> all.get(i).notice(extents.get(i)))
                 .toList();
         if (!mode().isForced()
-                && demand.keeper
+                && owner.keeper
                         .projection()
                         .flatMap(kept -> kept.columnsFor(readers, need.fields()))
                         .isEmpty()) {
-            workshop.helper().execute(demand::schedule);
+            workshop.helper().execute(demand.claim.isGranted() ? demand::schedule : owner::schedule);
             return Optional.empty();
         }
         List<Learnt> learnt = new ArrayList<>();
@@ -350,17 +438,38 @@ public final class Projections implements AutoCloseable {
         return Optional.of(learnt);
     }
 
+    /** A new one gives keys the ids that a large join index has for them, so that it can share those rows. */
+    private KeyTranslator learner(SharedField field, Origin origin) {
+        return learner(
+                field,
+                origin,
+                () -> ownerBy(field)
+                        .map(owner -> owner.learner.ids())
+                        .filter(ids -> ids.dictionary() == null)
+                        .orElseGet(() -> new KeyIds(field, workshop.cache())));
+    }
+
     KeyTranslator learner(SharedField field, Origin origin, Supplier<KeyIds> ids) {
         return learners.computeIfAbsent(
                 new Joint(field, origin),
                 _ -> new KeyTranslator(origin, field, ids.get(), () -> source, workshop, precedence::makeRoomFor));
     }
 
+    /** For one that was saved, and so had its room. */
     ProjectionDemand joinIndex(UUID index, KeyTranslator learner) {
+        synchronized (claims) {
+            RoomClaim claim = claimOf(index, new Joint(learner.field(), learner.origin()));
+            claim.noteJoin();
+            claim.grant(RoomClaim.Grant.BEFORE_COLUMNS);
+            return joinIndex(claim, learner);
+        }
+    }
+
+    private ProjectionDemand joinIndex(RoomClaim claim, KeyTranslator learner) {
         return joined.computeIfAbsent(
-                new Joint(learner.field(), learner.origin()),
+                new Joint(claim.key, claim.origin),
                 _ -> new ProjectionDemand(
-                        workshop, index, learner.field(), learner, joinBuilder, precedence::evictFor));
+                        workshop, claim.index, claim.key, learner, claim, joinBuilder, precedence::evictFor));
     }
 
     /** What the join index that follows this learner has. */
@@ -381,8 +490,9 @@ public final class Projections implements AutoCloseable {
     public Optional<List<NumberSet>> locate(Origin origin, Vector keys) {
         return joined.values().stream()
                 .filter(demand -> demand.learner.origin().equals(origin))
-                .flatMap(demand -> demand.keeper.projection().stream())
-                .flatMap(kept -> kept.numbers().locate(() -> findOnIdleCores(keys, kept.ids())).stream())
+                .filter(demand -> demand.owner().hasRows())
+                .flatMap(demand ->
+                        demand.keeper.numbers().locate(() -> findOnIdleCores(keys, demand.learner.ids())).stream())
                 .findFirst();
     }
 
@@ -443,20 +553,46 @@ public final class Projections implements AutoCloseable {
             crowdedUntilTick = workshop.tick() + Precedence.TICKS_WITHOUT_HEAP;
         }
         precedence.maintain();
+        maintainClaims();
         joined.values().removeIf(demand -> !demand.maintain());
         plain.values().removeIf(demand -> !demand.maintain());
         chargeLearners();
         saved.ifPresent(SavedJoins::maintain);
     }
 
+    private void maintainClaims() {
+        synchronized (claims) {
+            for (ProjectionDemand demand : joined.values()) {
+                findLender(demand);
+                demand.reviewGrant(grants);
+                demand.inheritIfDue();
+            }
+            claims.entrySet()
+                    .removeIf(claim -> !joined.containsKey(claim.getKey())
+                            && (claim.getValue().idleTicks() > ProjectionDemand.TICKS_UNTIL_IDLE
+                                    || workshop.shardsOf(claim.getValue().index).isEmpty()
+                                    || isDeleted(claim.getValue().origin)));
+        }
+    }
+
     private boolean isOrphan(KeyTranslator learner) {
-        return source != null && source.isDeleted(learner.origin());
+        ProjectionDemand demand = joined.get(new Joint(learner.field(), learner.origin()));
+        return isDeleted(learner.origin()) && (demand == null || !demand.outlivesOrigin());
+    }
+
+    private boolean isDeleted(Origin origin) {
+        return source != null && source.isDeleted(origin);
     }
 
     private synchronized void chargeLearners() {
         long bytes = closed
                 ? 0
-                : learners.values().stream().mapToLong(KeyTranslator::heapBytes).sum();
+                : learners.values().stream().mapToLong(KeyTranslator::heapBytes).sum()
+                        + learners.values().stream()
+                                .map(KeyTranslator::ids)
+                                .distinct()
+                                .mapToLong(KeyIds::heapBytes)
+                                .sum();
         workshop.cache().chargeProjections(bytes - learntBytes);
         learntBytes = bytes;
     }

@@ -285,10 +285,16 @@ final class SavedJoins implements AutoCloseable {
             savedEpochs = epochsOf(projections.joinIndicesOf(index));
         }
 
-        /** It changes whenever rows are copied from a shard, and with each further join. */
+        /** It changes whenever rows are copied from a shard, and with each further join and each column. */
         private static Object shapeOf(List<ProjectionDemand> demands) {
-            return Stream.concat(membersOf(demands), demands.stream().flatMap(demand -> demand.wanted.links().stream()))
-                    .map(System::identityHashCode)
+            return Stream.concat(
+                            Stream.concat(
+                                            membersOf(demands),
+                                            demands.stream().flatMap(demand -> demand.wanted.links().stream()))
+                                    .map(System::identityHashCode),
+                            membersOf(demands)
+                                    .flatMap(member -> member.columns().stream())
+                                    .map(held -> held.field().column()))
                     .collect(Collectors.toSet());
         }
 

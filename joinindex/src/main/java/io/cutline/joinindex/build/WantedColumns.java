@@ -80,6 +80,20 @@ final class WantedColumns implements AidWishes {
         links.forEach(link -> linked.merge(link, then, Math::max));
     }
 
+    /** Wants all that the other does, whose rows it has been given. */
+    void inherit(WantedColumns other) {
+        merge(other.read, read);
+        merge(other.filtered, filtered);
+        merge(other.ranked, ranked);
+        merge(other.linked, linked);
+        merge(other.refused, refused);
+        uncoded.addAll(other.uncoded);
+    }
+
+    private static <T> void merge(Map<T, Long> from, Map<T, Long> into) {
+        from.forEach((asked, tick) -> into.merge(asked, tick, Math::max));
+    }
+
     /** @param extents those that joins last named, by their learner */
     WarmHints.Join wish(KeyTranslator driving, Map<KeyTranslator, List<Extent>> extents) {
         return new WarmHints.Join(
@@ -118,8 +132,17 @@ final class WantedColumns implements AidWishes {
         return read.values().removeIf(idle);
     }
 
+    /** Forgets the other links, and those whose further joins have turned to a new edition of their origin. */
     void keepLinks(Collection<KeyTranslator> learners) {
         linked.keySet().retainAll(learners);
+        linked.entrySet()
+                .removeIf(old -> linked.entrySet().stream()
+                        .anyMatch(other -> other.getValue() - old.getValue() > 2 * TICKS_TOLD
+                                && other.getKey().field().equals(old.getKey().field())
+                                && other.getKey()
+                                        .origin()
+                                        .key()
+                                        .equals(old.getKey().origin().key())));
     }
 
     Set<SharedField> fields() {

@@ -32,6 +32,9 @@ record Workshop(
         LongSupplier nanoTime) {
     private static final long VERY_MANY_FACTOR = 6;
 
+    /** With less native memory than this for a row, a join index takes about half of it. */
+    private static final long BYTES_PER_CROWDED_ROW = 48;
+
     List<LiveShard> shardsOf(UUID index) {
         return shards.stream()
                 .filter(shard -> !shard.isClosed() && shard.settings().index().equals(index))
@@ -49,9 +52,10 @@ record Workshop(
                 .toList();
     }
 
-    /** Whether a build takes tens of seconds, and so may a join by its keys. */
+    /** Whether a build takes tens of seconds, and so may a join by its keys, or the node has too little memory for both at once. */
     boolean areVeryMany(long rows) {
-        return rows >= VERY_MANY_FACTOR * manyRows;
+        return rows >= VERY_MANY_FACTOR * manyRows
+                || (rows >= manyRows && rows >= pool.limitBytes() / BYTES_PER_CROWDED_ROW);
     }
 
     long tick() {

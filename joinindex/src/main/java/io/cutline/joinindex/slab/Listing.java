@@ -1,9 +1,12 @@
 package io.cutline.joinindex.slab;
 
 import io.cutline.shard.join.KeyIds;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Optional;
+import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.apache.lucene.internal.hppc.IntArrayList;
@@ -25,6 +28,12 @@ final class Listing {
     private static final int CELLS_PER_CLASS = 3;
 
     private static final int SLOTS_PER_SMALL_CELL = 256;
+
+    /** A cell of so few slots, far from most of its class, has <i>strays</i>: keys whose class was another when rows were laid out. */
+    private static final int SLOTS_OF_STRAYS = 4;
+
+    /** Strays get pointers, as after a change of class, if they are at most one slot in this many. */
+    private static final int SLOTS_PER_STRAY = 5;
 
     final KeyClasses classes;
     private final Homes homes;
@@ -52,16 +61,20 @@ final class Listing {
      * @return empty if classes are spread over many slabs, which sorting each cannot mend, unless {@code evenIfScattered}
      */
     static Optional<Listing> of(Homes homes, KeyClasses classes, boolean evenIfScattered, Runnable checkpoint) {
-        Listing listing = new Listing(homes, classes);
         BitSet done = new BitSet();
-        IntObjectHashMap<IntArrayList> unlisted = new IntObjectHashMap<>();
-        for (int slab = 0; slab < homes.orderedSlabs(); slab++) {
-            checkpoint.run();
-            listing.listSlots(slab, done, unlisted);
+        Listing found = inPlace(homes, classes, _ -> new BitSet(), done, checkpoint);
+        if (found.surveyFindsScattered() && !evenIfScattered) {
+            List<BitSet> strays = found.strays();
+            if (strays.isEmpty()) {
+                return Optional.empty();
+            }
+            done.clear();
+            found = inPlace(homes, classes, strays::get, done, checkpoint);
+            if (found.surveyFindsScattered()) {
+                return Optional.empty();
+            }
         }
-        if (listing.surveyFindsScattered() && !evenIfScattered) {
-            return Optional.empty();
-        }
+        Listing listing = found;
         KeyOrder.paced(classes.keys(), checkpoint, id -> {
             if (!done.get(id)) {
                 listing.relist(id);
@@ -73,6 +86,40 @@ final class Listing {
             listing.cells[slab].partners = listing.partnersOf(slab, slot -> slot);
         }
         return Optional.of(listing);
+    }
+
+    /**
+     * @param skipped by slab, slots that are not to be listed
+     * @param done gets the keys all of whose members are
+     */
+    private static Listing inPlace(
+            Homes homes, KeyClasses classes, IntFunction<BitSet> skipped, BitSet done, Runnable checkpoint) {
+        Listing listing = new Listing(homes, classes);
+        IntObjectHashMap<IntArrayList> unlisted = new IntObjectHashMap<>();
+        for (int slab = 0; slab < homes.orderedSlabs(); slab++) {
+            checkpoint.run();
+            listing.listSlots(slab, skipped.apply(slab), done, unlisted);
+        }
+        return listing;
+    }
+
+    /** By slab, once it has been surveyed. Empty if they are too many. */
+    private List<BitSet> strays() {
+        List<BitSet> strays = new ArrayList<>();
+        long spare = 0;
+        for (int slab = 0; slab < cells.length; slab++) {
+            Cells own = cells[slab];
+            BitSet slots = new BitSet();
+            for (int cell = 0; cell < own.count(); cell++) {
+                if (own.start(cell + 1) - own.start(cell) <= SLOTS_OF_STRAYS
+                        && mainSlabs[own.classOfCell(cell)] != slab + 1) {
+                    slots.set(own.start(cell), own.start(cell + 1));
+                }
+            }
+            strays.add(slots);
+            spare += own.start(own.count()) - (long) SLOTS_PER_STRAY * slots.cardinality();
+        }
+        return spare < 0 ? List.of() : strays;
     }
 
     /** @param moves gives the slot that each of the slab's is to be known by */
@@ -92,7 +139,7 @@ final class Listing {
     }
 
     /** @param unlisted for each key with several members, the classes of those that have no slot yet */
-    private void listSlots(int slab, BitSet done, IntObjectHashMap<IntArrayList> unlisted) {
+    private void listSlots(int slab, BitSet skipped, BitSet done, IntObjectHashMap<IntArrayList> unlisted) {
         Slots slots = homes.slots(slab);
         int[] ids = slots.ids(0, slots.size());
         int[] found = new int[ids.length];
@@ -104,7 +151,7 @@ final class Listing {
         for (int slot = 0; slot < ids.length; slot++) {
             int id = ids[slot];
             int address = homes.address(slab, slot);
-            if (first[slot] == KeyClasses.NONE || slots.vacated.has(slot) || done.get(id)) {
+            if (first[slot] == KeyClasses.NONE || slots.vacated.has(slot) || skipped.get(slot) || done.get(id)) {
                 continue;
             }
             if (first[slot] != KeyClasses.SEVERAL) {

@@ -45,7 +45,9 @@ public final class MemberHomes {
     /** The later ones have their numbers in place of their ids. */
     private int withIds;
 
+    /** Null if the rows lie by another origin. */
     private final NumberDirectory directory;
+
     private final long[] hasAndMay = new long[2];
 
     /** The numbers that were last added, and their grades if they have any. */
@@ -96,7 +98,9 @@ public final class MemberHomes {
         if (!numbers.equals(current)) {
             findIds();
             current = numbers;
-            grades = verdicts == null ? null : verdicts.byNumber().of(numbers, directory);
+            grades = verdicts == null || directory == null
+                    ? null
+                    : verdicts.byNumber().of(numbers, directory);
         }
         for (long left = undecidedAmong(block, keys); left != 0; left &= left - 1) {
             int bit = Long.numberOfTrailingZeros(left);

@@ -107,6 +107,11 @@ public final class NumberDirectory {
         return own != null && own.numbers.equals(numbers) ? own.stay : null;
     }
 
+    /** Whether it follows some epoch of every shard. */
+    public boolean followsAll() {
+        return epochs().stream().allMatch(Objects::nonNull);
+    }
+
     /** Those of some numberings that it does not follow. */
     public List<LearntNumbers> notFollowed(List<LearntNumbers> all) {
         List<LearntNumbers> own = epochs();

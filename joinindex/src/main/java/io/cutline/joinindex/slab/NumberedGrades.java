@@ -37,6 +37,9 @@ final class NumberedGrades {
     /** The ids whose bytes have changed. Null if they are not all known. */
     private IntArrayList changed;
 
+    /** The one by which {@link #byShard} is kept up. It is another once the rows have passed to another origin. */
+    private NumberDirectory followed;
+
     private volatile long bytes;
 
     NumberedGrades(IntUnaryOperator current) {
@@ -69,18 +72,26 @@ final class NumberedGrades {
     /** With every change so far. Null unless the directory follows these numbers. */
     OfEpoch of(LearntNumbers numbers, NumberDirectory directory) {
         synchronized (directory) {
-            takeIn(takeChanged(), directory);
-            int shard = numbers.name().shard();
-            Object stay = directory.stayOf(numbers);
-            if (stay != null
-                    && (!byShard.containsKey(shard) || !byShard.get(shard).stay.equals(stay))) {
-                byShard.put(shard, new OfEpoch(numbers, stay, directory));
-                bytes = byShard.values().stream()
-                        .mapToLong(own -> own.grades.length)
-                        .sum();
+            synchronized (byShard) {
+                IntArrayList ids = takeChanged();
+                takeIn(directory.equals(followed) ? ids : null, directory);
+                followed = directory;
+                return ofEpoch(numbers, directory);
             }
-            return stay == null ? null : byShard.get(shard);
         }
+    }
+
+    private OfEpoch ofEpoch(LearntNumbers numbers, NumberDirectory directory) {
+        int shard = numbers.name().shard();
+        Object stay = directory.stayOf(numbers);
+        if (stay != null
+                && (!byShard.containsKey(shard) || !byShard.get(shard).stay.equals(stay))) {
+            byShard.put(shard, new OfEpoch(numbers, stay, directory));
+            bytes = byShard.values().stream()
+                    .mapToLong(own -> own.grades.length)
+                    .sum();
+        }
+        return stay == null ? null : byShard.get(shard);
     }
 
     private void takeIn(IntArrayList ids, NumberDirectory directory) {

@@ -241,6 +241,28 @@ class ClassLayoutTest {
     }
 
     @Test
+    void aNewEditionInWhichSomeKeysHaveOtherClassesKeepsTheLayout() {
+        RandomGenerator random = new SplittableRandom(1);
+        try (Tuning.Applied _ = Tuning.apply(
+                        Tuning.of(Map.of("slabs.few_worn_slots", 1, "slabs.many_worn_slots", 0), _ -> false));
+                ModelledSlabs model = new ModelledSlabs(random, 20_000, 50, 8, 20_000)) {
+            int entriesAtFirst = model.entriesOfAll();
+            int[][] members = model.origin.asOf(model.origin.position());
+            random.ints(2_000, 0, members.length).forEach(id -> members[id] = new int[] {random.nextInt(50)});
+            model.origin = new PlainClasses(members, 50);
+            model.follow(() -> {});
+
+            assertThat(model.slabs.homes().isScatteredFor(model.order())).isFalse();
+            for (int round = 0; round < 2; round++) {
+                IntStream.range(0, 20)
+                        .forEach(_ -> assertThat(model.check(random, () -> {})).isTrue());
+                model.tidy();
+            }
+            assertThat(model.entriesOfAll()).isLessThanOrEqualTo(entriesAtFirst);
+        }
+    }
+
+    @Test
     void classesThatLieScatteredAreDeclinedAndAskForANewLayout() {
         RandomGenerator random = new SplittableRandom(1);
         try (ModelledSlabs model = new ModelledSlabs(random, 20_000, 50, 8, 20_000)) {

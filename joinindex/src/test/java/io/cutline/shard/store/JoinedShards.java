@@ -2,9 +2,13 @@ package io.cutline.shard.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutline.core.data.Type;
 import io.cutline.core.expr.Expr;
+import io.cutline.core.expr.Exprs;
+import io.cutline.core.expr.Op;
 import io.cutline.core.memory.MemoryPool;
 import io.cutline.core.memory.MemoryUse;
+import io.cutline.shard.ScanSpec;
 import io.cutline.shard.Scanner;
 import io.cutline.shard.Shard;
 import io.cutline.shard.ShardReader;
@@ -48,9 +52,16 @@ final class JoinedShards implements AutoCloseable {
     }
 
     JoinedShards(Path root, long columnBytes, long projectionBytes, int manyRows) throws IOException {
+        this(
+                root,
+                MemoryPool.withLimits(Map.of(MemoryUse.COLUMNS, columnBytes, MemoryUse.PROJECTIONS, projectionBytes)),
+                manyRows);
+    }
+
+    JoinedShards(Path root, MemoryPool pool, int manyRows) throws IOException {
         this.manyRows = manyRows;
         this.root = root;
-        pool = MemoryPool.withLimits(Map.of(MemoryUse.COLUMNS, columnBytes, MemoryUse.PROJECTIONS, projectionBytes));
+        this.pool = pool;
         int[] next = {0};
         origin = new PlainOrigin(
                 OneShard.COLUMNS.get(1),
@@ -111,6 +122,11 @@ final class JoinedShards implements AutoCloseable {
     /** A join with all the origin's numbers. */
     JoinCheck everything() {
         return new JoinCheck(OneShard.spec(Expr.TRUE), origin.draw(1, 1, IndexJoin.Match.PAIRS));
+    }
+
+    /** Reads only the first hundred documents of each shard, which are soon checked. */
+    static ScanSpec firstRows() {
+        return OneShard.spec(Exprs.compare(Op.LT, OneShard.N, new Expr.Literal(Type.BIGINT, 100L)));
     }
 
     boolean answers(JoinCheck check) {

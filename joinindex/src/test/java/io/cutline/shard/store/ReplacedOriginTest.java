@@ -3,7 +3,11 @@ package io.cutline.shard.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.cutline.core.data.Type;
+import io.cutline.core.data.Vector;
 import io.cutline.core.expr.Expr;
+import io.cutline.core.expr.Exprs;
+import io.cutline.core.expr.Op;
 import io.cutline.shard.join.IndexJoin;
 import io.cutline.shard.join.Origin;
 import io.cutline.shard.join.PlainOrigin;
@@ -48,26 +52,35 @@ class ReplacedOriginTest {
     }
 
     @Test
-    void oneThatNoJoinNamesAnyMoreGivesItsRoomToItsSuccessor() throws IOException {
+    void oneThatNoJoinNamesAnyMoreGivesItsRowsToItsSuccessor() throws IOException {
         try (JoinedShards node = built("node", roomForOne())) {
             askFirst(node, joinWithSuccessor());
-            for (int second = 0; second < 120 && !node.answers(joinWithSuccessor()); second++) {
+            for (int second = 0; second < 40; second++) {
+                assertThat(node.answers(joinWithSuccessor())).isTrue();
+                assertThat(node.answers(membersOf(successor))).isTrue();
+                node.put(second, second + 1, n -> "k" + 7 * n);
                 node.pass(1);
             }
             assertThat(ready(node)).containsExactly(successor.origin);
+
+            node.pass(60);
+            assertThat(node.store.joinIndices().states()).hasSize(1);
         }
     }
 
     @Test
-    void oneThatJoinsStillUseKeepsItsRoom() throws IOException {
+    void oneThatJoinsStillUseKeepsItsRowsAndSharesThem() throws IOException {
         try (JoinedShards node = built("node", roomForOne())) {
             askFirst(node, joinWithSuccessor());
             for (int second = 0; second < 120; second++) {
-                assertThat(node.answers(joinWithSuccessor())).isFalse();
+                assertThat(node.answers(joinWithSuccessor())).isTrue();
                 assertThat(second % 10 != 0 || node.answers(node.everything())).isTrue();
                 node.pass(1);
+                assertThat(ready(node)).containsExactly(node.origin.origin);
             }
-            assertThat(ready(node)).containsExactly(node.origin.origin);
+            assertThat(node.store.joinIndices().locate(successor.origin, Vector.of(Type.TEXT, List.of("k5"))))
+                    .hasValueSatisfying(
+                            sets -> assertThat(sets.getFirst().numbers()).containsExactly(5));
         }
     }
 
@@ -77,6 +90,48 @@ class ReplacedOriginTest {
             askFirst(node, joinWithSuccessor());
             node.pass(120);
             assertThat(ready(node)).containsExactly(node.origin.origin);
+        }
+    }
+
+    @Test
+    void rowsThatWereInUseOutliveTheirOriginUntilItsSuccessorComes() throws IOException {
+        try (JoinedShards node = built("node", roomForOne())) {
+            node.origin.delete();
+            node.pass(60);
+            assertThat(ready(node)).containsExactly(node.origin.origin);
+
+            askFirst(node, joinWithSuccessor());
+            node.pass(3);
+
+            assertThat(ready(node)).containsExactly(successor.origin);
+            assertThat(node.store.joinIndices().states()).hasSize(1);
+            assertThat(node.answers(joinWithSuccessor())).isTrue();
+        }
+    }
+
+    @Test
+    void theyGoIfNoneDoes() throws IOException {
+        try (JoinedShards node = built("node", ROOMY)) {
+            node.origin.delete();
+            node.pass(302);
+            assertThat(node.store.joinIndices().states()).isEmpty();
+            assertThat(node.store.offHeapBytes()).isLessThan(ROWS);
+        }
+    }
+
+    @Test
+    void joinsThatComeBackTakeTheRowsBack() throws IOException {
+        try (JoinedShards node = built("node", roomForOne())) {
+            askFirst(node, joinWithSuccessor());
+            for (PlainOrigin named : List.of(successor, node.origin, successor)) {
+                for (int second = 0; second < 6; second++) {
+                    for (int join = 0; join < 16; join++) {
+                        assertThat(node.answers(membersOf(named))).isTrue();
+                    }
+                    node.pass(1);
+                }
+                assertThat(ready(node)).containsExactly(named.origin);
+            }
         }
     }
 
@@ -113,14 +168,22 @@ class ReplacedOriginTest {
 
     /** Waits for its numbers too, since they are learnt on a thread that the clock knows nothing of. */
     private static void askFirst(JoinedShards node, JoinCheck join) {
-        assertThat(node.answers(join)).isFalse();
-        await().atMost(Duration.ofMinutes(1))
-                .until(() -> node.store.joinIndices().states().stream()
-                        .noneMatch(state -> state.stage() == ProjectionState.Stage.LEARNING));
+        node.answers(join);
+        await().atMost(Duration.ofMinutes(1)).pollInSameThread().until(() -> {
+            node.pass(1);
+            return node.store.joinIndices().states().stream()
+                    .noneMatch(state -> state.stage() == ProjectionState.Stage.LEARNING);
+        });
+    }
+
+    private static JoinCheck membersOf(PlainOrigin origin) {
+        return new JoinCheck(
+                OneShard.spec(Exprs.compare(Op.GE, OneShard.N, new Expr.Literal(Type.BIGINT, ROWS - 100L))),
+                origin.draw(1, 1, IndexJoin.Match.MEMBER_ONCE));
     }
 
     private JoinCheck joinWithSuccessor() {
-        return new JoinCheck(OneShard.spec(Expr.TRUE), successor.draw(1, 1, IndexJoin.Match.PAIRS));
+        return new JoinCheck(JoinedShards.firstRows(), successor.draw(1, 1, IndexJoin.Match.PAIRS));
     }
 
     private static List<Origin> ready(JoinedShards node) {

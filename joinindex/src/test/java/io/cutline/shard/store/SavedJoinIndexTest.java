@@ -2,9 +2,12 @@ package io.cutline.shard.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutline.core.expr.Expr;
 import io.cutline.core.knob.Tuning;
+import io.cutline.shard.ScanSpec;
 import io.cutline.shard.Shard;
 import io.cutline.shard.Write;
+import io.cutline.shard.join.IndexJoin;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -79,6 +82,23 @@ class SavedJoinIndexTest {
             node.pass(40);
             node.close();
             node.origin.setDown(true);
+
+            start(node);
+
+            assertThat(node.answers(node.everything())).isTrue();
+        }
+    }
+
+    @Test
+    void aColumnThatWasAddedAfterTheSaveIsSavedToo() throws IOException {
+        try (JoinedShards node = new JoinedShards(root, 1 << 26)) {
+            node.put(0, ROWS, n -> "k" + n % 400);
+            var keyAlone = new ScanSpec(OneShard.COLUMNS.subList(0, 2), Expr.TRUE, List.of(), List.of(0, 1));
+            node.awaitAnswer(new JoinCheck(keyAlone, node.origin.draw(1, 1, IndexJoin.Match.PAIRS)));
+            node.pass(8);
+            node.awaitAnswer(node.everything());
+            node.pass(8);
+            stop(node);
 
             start(node);
 

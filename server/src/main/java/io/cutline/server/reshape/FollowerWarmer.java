@@ -3,6 +3,7 @@ package io.cutline.server.reshape;
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.cutline.cluster.ClusterNode;
+import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.wire.Since;
@@ -20,6 +21,7 @@ import io.cutline.sql.session.SqlService;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -92,7 +94,16 @@ final class FollowerWarmer {
                                 () -> new Answer(isBuildingHere(asked.index())), Thread::startVirtualThread));
     }
 
+    /** @throws CutlineException while some node has no room for the follower's join indices, since the switch would stop those joins */
     CompletableFuture<Void> warm(IndexInfo follower, long documents) {
+        for (CompletableFuture<Answer> call : askAll(follower.uuid())) {
+            call.handle((_, failure) -> Optional.ofNullable(failure).map(CutlineException::of))
+                    .join()
+                    .filter(failure -> failure.code() == ErrorCode.OUT_OF_MEMORY)
+                    .ifPresent(noRoom -> {
+                        throw noRoom;
+                    });
+        }
         return CompletableFuture.runAsync(
                         () -> replayUntilReady(follower, documents),
                         Thread.ofPlatform().name("reshape-warm").daemon()::start)
@@ -152,17 +163,39 @@ final class FollowerWarmer {
 
     /** A node that does not answer is not waited for. */
     private boolean isBuildingAnywhere(UUID index) {
+        return askAll(index).stream()
+                .anyMatch(call -> call.handle((answer, failure) -> failure == null && answer.isBuilding())
+                        .join());
+    }
+
+    private List<CompletableFuture<Answer>> askAll(UUID index) {
         return node.catalog().state().nodes().values().stream()
                 .filter(each -> each.up() && each.traits().holdsData())
-                .map(each -> node.transport()
-                        .call(each.name(), BUILDING, new Question(index), TIMEOUT)
-                        .handle((answer, failure) -> failure == null && answer.isBuilding()))
-                .toList()
-                .stream()
-                .anyMatch(CompletableFuture::join);
+                .map(each -> node.transport().call(each.name(), BUILDING, new Question(index), TIMEOUT))
+                .toList();
+    }
+
+    private void requireRoomHere(UUID follower) {
+        ClusterState state = node.catalog().state();
+        for (IndexInfo holder : Followers.holders(state)) {
+            Followers.of(holder, state)
+                    .filter(other -> other.uuid().equals(follower))
+                    .flatMap(_ -> node.shardStore().joinIndices().readiness().lackOfRoom(holder.uuid(), follower))
+                    .ifPresent(lack -> {
+                        throw ErrorCode.OUT_OF_MEMORY.error(
+                                "the switch would stop the joins of [",
+                                holder.name(),
+                                "]: on node [",
+                                node.transport().self(),
+                                "] a second join index ",
+                                lack,
+                                ". It goes on once there is room, or those joins have paused for a minute");
+                    });
+        }
     }
 
     private boolean isBuildingHere(UUID index) {
+        requireRoomHere(index);
         JoinIndices own = node.shardStore().joinIndices();
         return own.readiness().isWarming(index)
                 || own.states().stream()
@@ -171,6 +204,9 @@ final class FollowerWarmer {
                                         .filter(origin -> origin.index().equals(index))
                                         .isPresent())
                         .anyMatch(each -> each.stage() == ProjectionState.Stage.LEARNING
-                                || each.stage() == ProjectionState.Stage.BUILDING);
+                                || each.stage() == ProjectionState.Stage.BUILDING
+                                || (each.stage() == ProjectionState.Stage.WAITING
+                                        && each.origin().isPresent()
+                                        && each.problem().isEmpty()));
     }
 }

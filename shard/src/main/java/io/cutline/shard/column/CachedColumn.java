@@ -91,6 +91,9 @@ public final class CachedColumn {
     /** What it has moved off the heap since it was last evicted. */
     private volatile long offHeapBytes;
 
+    /** Of that, for its postings. */
+    private long offHeapPostingsBytes;
+
     CachedColumn(ColumnCache cache, SharedField field, ColumnSource source) {
         this.cache = cache;
         this.field = field;
@@ -248,7 +251,7 @@ public final class CachedColumn {
         if (hasTooManyElements()) {
             return;
         }
-        if (withPostings) {
+        if (withPostings && !(isLarge() && cache.isShort())) {
             postings(source.rows());
         } else if (!field.column().type().isArray()) {
             load(source.rows());
@@ -324,6 +327,10 @@ public final class CachedColumn {
         return usedAtTick >= cache.tick() - 1;
     }
 
+    boolean isLarge() {
+        return PartColumns.isLarge(source);
+    }
+
     /** Only a large segment takes a scan many pages. */
     boolean isMidScan() {
         return PartColumns.isLarge(source) && isInUse();
@@ -362,6 +369,10 @@ public final class CachedColumn {
             postingsUsedAtTick = cache.tick();
         }
         Postings known = postings;
+        if (known == null && isLarge() && cache.isShort()) {
+            // They would be evicted before they had repaid their sort.
+            return null;
+        }
         if (known == null || known.rows() < rows) {
             field.wantPostings();
             known = isDeclined() ? null : build(WORKING_BYTES_PER_ROW, this::buildPostings);
@@ -561,7 +572,10 @@ public final class CachedColumn {
             long before = chargedBytes;
             codes = codes.offHeap(offHeapCache);
             isOffHeap = true;
-            postings = postings instanceof SortedPostings sorted ? sorted.offHeap(offHeapCache) : postings;
+            if (postings instanceof SortedPostings sorted) {
+                postings = sorted.offHeap(offHeapCache);
+                offHeapPostingsBytes += sorted.bytes() - postings.bytes();
+            }
             charge();
             offHeapBytes += before - chargedBytes;
         }
@@ -577,9 +591,7 @@ public final class CachedColumn {
         }
         if (postings != null && postingsUsedAtTick < tick && !postingsWereShed) {
             postingsWereShed = true;
-            postings = null;
-            postingsBuilder = null;
-            charge();
+            dropPostings();
         }
         if (usedAtTick < tick && !codesWereShed) {
             codesWereShed = true;
@@ -587,7 +599,17 @@ public final class CachedColumn {
         }
     }
 
+    synchronized void dropPostings() {
+        avoidableRows.set(0);
+        offHeapBytes -= offHeapPostingsBytes;
+        offHeapPostingsBytes = 0;
+        postings = null;
+        postingsBuilder = null;
+        charge();
+    }
+
     synchronized void evict() {
+        offHeapPostingsBytes = 0;
         avoidableRows.set(0);
         isOffHeap = false;
         offHeapBytes = 0;

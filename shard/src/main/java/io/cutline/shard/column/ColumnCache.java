@@ -29,6 +29,12 @@ public final class ColumnCache {
     private static final int TICKS_UNTIL_IDLE = 3600;
     private static final int TICKS_VACATED = 60;
 
+    /** A column that a scan has used within so many ticks is in use. */
+    private static final int TICKS_IN_USE = 60;
+
+    /** No large segment is sorted for so long after one that scans were reading has lost arrays for lack of room. */
+    private static final int TICKS_OF_SHORTAGE = 30;
+
     /** Less than one part in this many of the dictionaries' room is next to nothing. */
     private static final int SHORT_SHARE = 256;
 
@@ -97,6 +103,7 @@ public final class ColumnCache {
     private volatile boolean hasLargeJoinIndex;
     private volatile long withheldBytes;
     private volatile long vacatedAtTick = -TICKS_VACATED;
+    private volatile long shortAtTick = -TICKS_OF_SHORTAGE;
 
     private record FieldName(UUID index, Column column) {}
 
@@ -303,6 +310,43 @@ public final class ColumnCache {
         return true;
     }
 
+    /** Whether columns, with those that wait for the collector, take native memory that a join index could have. */
+    public boolean exceedsOffHeapGuarantee() {
+        return offHeapCache.exceedsGuarantee();
+    }
+
+    /** Says that the build for which it {@linkplain #vacateOffHeap vacated} native memory has ended. */
+    public void endVacancy() {
+        vacatedAtTick = -TICKS_VACATED;
+    }
+
+    /** Drops the columns outside the heap that are not in use. Their room is free once the collector has run. False if there were none. */
+    public boolean dropIdleOffHeap() {
+        List<CachedColumn> idle = columns.stream()
+                .filter(column -> column.isOffHeap() && !isInUse(column))
+                .toList();
+        idle.forEach(CachedColumn::evict);
+        return !idle.isEmpty();
+    }
+
+    private boolean isInUse(CachedColumn column) {
+        return tick() - column.usedAtTick() <= TICKS_IN_USE;
+    }
+
+    /** What the columns in use would take of native memory beyond their guarantee, if a join index drove them all from the heap. */
+    public long offHeapBytesInUse() {
+        long bytes = columns.stream()
+                .filter(this::isInUse)
+                .mapToLong(column -> column.offHeapBytes() + column.bytes())
+                .sum();
+        return Math.max(0, bytes - offHeapCache.guaranteedBytes());
+    }
+
+    /** Whether scans have lately needed more columns than it has room for. */
+    public boolean isShort() {
+        return tick() - shortAtTick < TICKS_OF_SHORTAGE;
+    }
+
     /** Whether dictionaries have all but run out of room. It first gives those of join indices' keys their precedence. */
     public boolean areDictionariesShort() {
         entitleDictionaries();
@@ -392,6 +436,9 @@ public final class ColumnCache {
                 forget(name, field);
             }
         });
+        if (isShort()) {
+            dropIdleOffHeap();
+        }
         if (sweeps) {
             sweep();
         }
@@ -513,10 +560,50 @@ public final class ColumnCache {
             });
         }
         shrinkTo(goalBytes, column -> {
-            if (mayEvict(column)) {
+            if (mayEvict(column) && !(column.isLarge() && isInUse(column))) {
                 column.evict();
             }
         });
+        // Scans do without postings at a tenth of what it costs to build codes again.
+        shrinkTo(goalBytes, column -> {
+            if (mayEvict(column) && column.hasPostings()) {
+                noteLoss(column);
+                column.dropPostings();
+            }
+        });
+        long before = bytes();
+        shrinkTo(goalBytes, this::evictIfAllowed);
+        if (isShort() && bytes() < before) {
+            makeRoomOffHeap(before - bytes());
+        }
+    }
+
+    private void evictIfAllowed(CachedColumn column) {
+        if (mayEvict(column)) {
+            noteLoss(column);
+            column.evict();
+        }
+    }
+
+    private void noteLoss(CachedColumn column) {
+        if (!isAside && column.isMidScan()) {
+            shortAtTick = tick();
+        }
+    }
+
+    /** For codes that scans will build again. Postings give way to them. What waits for the collector counts as free. */
+    private void makeRoomOffHeap(long bytes) {
+        long lacking = bytes
+                - offHeapCache.bytes()
+                + columns.stream().mapToLong(CachedColumn::offHeapBytes).sum();
+        for (var next = leastWantedFirst().iterator(); lacking > 0 && next.hasNext(); ) {
+            CachedColumn column = next.next();
+            long before = column.offHeapBytes();
+            if (column.isOffHeap() && column.hasPostings()) {
+                column.unlessBuilding(column::dropPostings);
+            }
+            lacking -= before - column.offHeapBytes();
+        }
     }
 
     private boolean mayEvict(CachedColumn column) {
@@ -542,8 +629,8 @@ public final class ColumnCache {
     private void takeOffHeap(CachedColumn column) {
         if (offHeapCache.hasRoomFor(column.bytes())) {
             column.moveOffHeap(offHeapCache);
-        } else if (mayEvict(column)) {
-            column.evict();
+        } else {
+            evictIfAllowed(column);
         }
     }
 

@@ -34,6 +34,10 @@ final class OffHeapCache {
         leftBytes = bytes;
     }
 
+    long guaranteedBytes() {
+        return pool.guaranteedBytes();
+    }
+
     boolean exceedsGuarantee() {
         return bytes() > pool.guaranteedBytes();
     }

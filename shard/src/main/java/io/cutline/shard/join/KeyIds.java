@@ -65,6 +65,11 @@ public final class KeyIds {
         return dictionary;
     }
 
+    /** Whether each key has the same id in both. */
+    public boolean agreesWith(KeyIds other) {
+        return dictionary != null ? dictionary.equals(other.dictionary) : numbers.equals(other.numbers);
+    }
+
     /** Equal values must have one id. */
     private long canonical(long code) {
         return type == Type.DOUBLE && code == MINUS_ZERO ? ZERO : code;

@@ -28,6 +28,8 @@ public record ProjectionState(
         WAITING,
         LEARNING,
         BUILDING,
+        /** Its joins read the rows of another origin's join index by the same key. */
+        SHARING,
         READY
     }
 }

@@ -1,6 +1,7 @@
 package io.cutline.shard.join;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -32,6 +33,11 @@ public interface Readiness {
     /** The same for a look-up of the origin's keys. */
     default boolean isWorthAwaiting(Origin origin) {
         return false;
+    }
+
+    /** Why a copy of a large index could not have the join indices that are in use on the original, beside those. Empty if it could. */
+    default Optional<String> lackOfRoom(UUID original, UUID copy) {
+        return Optional.empty();
     }
 
     /** Ends when one who waits should try again. */

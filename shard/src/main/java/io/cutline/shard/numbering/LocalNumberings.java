@@ -39,6 +39,11 @@ public final class LocalNumberings implements Numberings {
     /** The keys of an index of so many rows take longer to send than to number. */
     private static final long AWAITED_ROWS = 16_000_000;
 
+    /** So do this many, where the cache has under so many bytes for each: the joins that send them would fill it. */
+    private static final long AWAITED_ROWS_IF_CROWDED = 4_000_000;
+
+    private static final long BYTES_PER_CROWDED_ROW = 160;
+
     private final ProjectionMode mode;
     private final Room room;
     private final Preparations preparations;
@@ -243,8 +248,10 @@ public final class LocalNumberings implements Numberings {
 
     @Override
     public boolean isWorthAwaiting(ShardReader reader, Column key, int indexShards) {
+        long awaitedRows =
+                Math.clamp(room.cache().budgetBytes() / BYTES_PER_CROWDED_ROW, AWAITED_ROWS_IF_CROWDED, AWAITED_ROWS);
         return Optional.ofNullable(shards.get(((PartsReader) reader).source()))
-                .filter(shard -> shard.shard().count() * indexShards >= AWAITED_ROWS)
+                .filter(shard -> shard.shard().count() * indexShards >= awaitedRows)
                 .map(shard -> renewals.get(new Keyed<>(shard, key)))
                 .filter(renewal -> renewal.willNumber(reader.seqNo()))
                 .isPresent();

@@ -1,0 +1,85 @@
+package io.cutline.shard.column;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutline.core.data.Column;
+import io.cutline.core.data.Type;
+import io.cutline.core.memory.MemoryPool;
+import io.cutline.core.memory.MemoryUse;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Each query looks a key up in every large segment. The cache has room for all their codes, and for only some of their postings. */
+class ColumnShortageTest {
+    private static final int ROWS = 1 << 18;
+    private static final int SEGMENTS = 16;
+
+    private final ColumnCache cache = new ColumnCache(
+            MemoryPool.withLimits(Map.of(MemoryUse.COLUMNS, 16L << 20, MemoryUse.OFF_HEAP_COLUMNS, 0L)));
+    private final SharedField field = cache.field(new UUID(1, 1), new Column("buyer", Type.BIGINT));
+    private final List<CachedColumn> columns = Stream.generate(() -> new CachedColumn(cache, field, new Segment()))
+            .limit(SEGMENTS)
+            .toList();
+    private int loads;
+    private int sorts;
+
+    private final class Segment implements ColumnSource {
+        @Override
+        public int rows() {
+            return ROWS;
+        }
+
+        @Override
+        public boolean isSealed() {
+            return true;
+        }
+
+        @Override
+        public boolean load(Column column, int upTo, Codes.Builder into) {
+            loads++;
+            new Random(0).ints(upTo - into.size(), 0, 1 << 20).forEach(into::add);
+            return true;
+        }
+    }
+
+    /** As a scan does, which reads the codes where it gets no postings. */
+    private void lookUp() {
+        for (CachedColumn column : columns) {
+            assertThat(column.codes(ROWS)).isNotNull();
+            boolean had = column.hasPostings();
+            sorts += column.postings(ROWS) != null && !had ? 1 : 0;
+        }
+        cache.advance();
+    }
+
+    @Test
+    void whatWouldBeEvictedAgainIsNotSorted() {
+        lookUp();
+        sorts = 0;
+        for (int query = 0; query < 10; query++) {
+            lookUp();
+        }
+
+        assertThat(sorts).isZero();
+        assertThat(loads).isEqualTo(SEGMENTS);
+        assertThat(columns).anyMatch(CachedColumn::hasPostings);
+        assertThat(cache.bytes()).isLessThanOrEqualTo(cache.budgetBytes());
+    }
+
+    @Test
+    void postingsComeBackWithTheRoom() {
+        lookUp();
+        assertThat(columns).anyMatch(column -> !column.hasPostings());
+        List<CachedColumn> some = columns.subList(SEGMENTS - 4, SEGMENTS);
+        columns.subList(0, SEGMENTS - 4).forEach(CachedColumn::release);
+        for (int tick = 0; tick < 30; tick++) {
+            cache.advance();
+        }
+
+        assertThat(some).allMatch(column -> column.postings(ROWS) != null);
+    }
+}
