@@ -8,8 +8,10 @@ import io.cutline.core.data.Vector;
 import io.cutline.core.data.VectorBuilder;
 import io.cutline.core.memory.MemoryAccount;
 import io.cutline.joinindex.build.ProjectedRows;
+import io.cutline.joinindex.slab.HotKeys;
 import io.cutline.joinindex.slab.Probe;
 import io.cutline.joinindex.slab.SectionTotals;
+import io.cutline.joinindex.slab.SlabView;
 import io.cutline.joinindex.slab.Stored;
 import io.cutline.joinindex.slab.TagTable;
 import io.cutline.joinindex.slab.Tally;
@@ -57,6 +59,9 @@ final class SlabTotaller implements Totaller, SlabScan.Matches {
     /** The rows that those have counted, and that are not wanted. */
     private final Tally surplus;
 
+    /** The rows of one key that many members have. */
+    private final Tally ofKey;
+
     /** The one that rows are being added to. */
     private Tally into;
 
@@ -81,6 +86,7 @@ final class SlabTotaller implements Totaller, SlabScan.Matches {
         columns = summed.size();
         byMember = grouping == Grouping.PLACE || grouping == Grouping.KEY;
         surplus = new Tally(summed, memory);
+        ofKey = new Tally(summed, memory);
         into = tally;
         range = scan.range();
         sections = !byMember && scan.isByRangeAlone()
@@ -121,6 +127,40 @@ final class SlabTotaller implements Totaller, SlabScan.Matches {
 
     /** False if the groups are too many. */
     private boolean totalTags(SlabScan.Work work) {
+        HotKeys shared = HotKeys.of(work.wanted()).orElse(null);
+        return shared == null
+                ? totalEachMember(work)
+                : shared.keys().stream().allMatch(key -> totalOnce(work.slab(), key))
+                        && (shared.rest().isEmpty() || totalEachMember(new SlabScan.Work(work.slab(), shared.rest())));
+    }
+
+    private boolean totalOnce(SlabView slab, HotKeys.Key key) {
+        boolean byOwnTag = grouping == Grouping.TAG && join == 0;
+        long members = 0;
+        for (var ofCode : key.membersByCode()) {
+            if (byOwnTag && ofCode.key - TagTable.NO_TAG >= MOST_TAGS) {
+                return false;
+            }
+            members += ofCode.value;
+        }
+        long all = members;
+        ofKey.makeRoom(1);
+        into = ofKey;
+        boolean fit = scan.find(new SlabScan.Work(slab, key.once()), Probe.Detail.CODES, this);
+        into = tally;
+        ofKey.drain(group -> {
+            if (byOwnTag) {
+                for (var ofCode : key.membersByCode()) {
+                    tally.addTimes(ofCode.key - TagTable.NO_TAG, ofKey, group, ofCode.value);
+                }
+            } else {
+                tally.addTimes(group, ofKey, group, all);
+            }
+        });
+        return fit;
+    }
+
+    private boolean totalEachMember(SlabScan.Work work) {
         SectionTotals.Remainder left = sections == null
                 ? null
                 : sections.total(work.slab(), work.wanted(), range, MOST_TAGS).orElse(null);

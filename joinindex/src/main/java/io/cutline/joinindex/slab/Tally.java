@@ -109,6 +109,16 @@ public final class Tally {
         }
     }
 
+    /** Adds a group of another so many times to one of its own. */
+    public void addTimes(int group, Tally other, int itsGroup, long times) {
+        makeRoom(group + 1);
+        used[group >>> 6] |= 1L << group;
+        for (int cell = 0; cell < stride; cell++) {
+            cells[stride * group + cell] = Math.addExact(
+                    cells[stride * group + cell], Math.multiplyExact(other.cells[stride * itsGroup + cell], times));
+        }
+    }
+
     /** Adds one group to another, and empties it. */
     void merge(int group, int into) {
         if ((used[group >>> 6] >>> group & 1) != 0) {

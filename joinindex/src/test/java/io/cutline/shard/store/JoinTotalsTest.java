@@ -22,6 +22,7 @@ import java.util.SplittableRandom;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -67,6 +68,34 @@ class JoinTotalsTest {
                             .isEqualTo(fits);
                 }
                 assertThat(node.answers(check, readers)).isTrue();
+            }
+        }
+    }
+
+    @Test
+    void theRowsOfAKeyThatManyMembersShareAreReadOnce() throws IOException {
+        try (JoinedShards node = new JoinedShards(root, 1 << 26)) {
+            IntStream.range(0, 200).forEach(member -> node.origin.add("k" + member % 2));
+            write(node, ROWS / 4, () -> random.nextLong(-50, 1000), true);
+            node.awaitAnswer(node.everything());
+            node.pass(2);
+            write(node, ROWS / 50, () -> random.nextLong(-50, 1000), true);
+
+            for (int round = 0; round < 8; round++) {
+                assertThat(node.answers(check(node, atLeast(100L * round), IndexJoin.Match.PAIRS)))
+                        .isTrue();
+            }
+            List<ShardReader> readers = node.shards.stream()
+                    .map(shard -> Scans.open(shard, shard.maxSeqNo()))
+                    .toList();
+            try (Morsels morsels =
+                    node.everything().open(node.store, OneShard.INDEX, readers).orElseThrow()) {
+                Totaller totaller = morsels.totaller(new Totaller.Request(OptionalInt.empty(), List.of(2)), _ -> {})
+                        .orElseThrow();
+                IntStream.range(0, morsels.count()).forEach(morsel -> totaller.total(morsel, Double.NEGATIVE_INFINITY));
+                assertThat(totaller.visited()).isLessThan(ROWS);
+            } finally {
+                readers.forEach(ShardReader::close);
             }
         }
     }

@@ -54,8 +54,10 @@ final class Costs {
 
     /** The most rows that a numbered index may have for a key, on average. */
     static final double MEMBERS_PER_KEY = 4;
-    /** And the most that a query may select for any one. */
+    /** A key for which a query selects more is hot. */
     static final double MEMBERS_OF_HOT_KEY = 64;
+    /** A join index gives so many pairs in the time that it takes to send one key as it is. */
+    static final double PAIRS_PER_SENT_KEY = 16;
 
     /** A smaller index looks keys up in a projection about as fast as they could be located, and in one step. */
     static final double LOCATED_DOCUMENTS = 1_000_000;

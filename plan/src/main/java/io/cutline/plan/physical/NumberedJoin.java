@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
@@ -128,9 +129,8 @@ public record NumberedJoin(
         List<Candidate> chosen = new ArrayList<>(List.of(driver.get()));
         possible.stream()
                 .filter(side -> !streams && side.at != driver.get().at && !groups(steps.subList(0, side.at)))
-                .filter(side -> facts.isForced()
-                        || (side.rows >= Costs.LOOKED_UP_KEYS
-                                && isNearlyUnique(side.origin, side.key(), side.rows, facts)))
+                .filter(side ->
+                        facts.isForced() || (side.rows >= Costs.LOOKED_UP_KEYS && makesFewPairs(side, scan, facts)))
                 .limit(mostSides - 1L)
                 .forEach(chosen::add);
         return facts.isForced() || pays(plan, scan, chosen, facts)
@@ -156,7 +156,7 @@ public record NumberedJoin(
             Column column = columns.get(sketch.column());
             if (!isWhole(origin, facts)
                     || !canMeet(key, column)
-                    || !(facts.isForced() || (suits(origin, scan, facts) && isNearlyUnique(origin, key, 0, facts)))) {
+                    || !(facts.isForced() || (suits(origin, scan, facts) && isNearlyUnique(origin, key, facts)))) {
                 return Optional.empty();
             }
             // At a position of its own, so that the output has the key and no tag.
@@ -186,18 +186,44 @@ public record NumberedJoin(
         double share = share(plan, driver.probe.table());
         return (chosen.size() > 1 || driver.rows >= Costs.NUMBERED_KEYS)
                 && scan.keys().stream().allMatch(key -> share(plan, key.table()) >= share)
-                && isNearlyUnique(driver.origin, driver.key(), driver.rows, facts);
+                && makesFewPairs(driver, scan, facts);
     }
 
-    /** The scan gives a row for each member with its key. Where those are many, a hash join can aggregate or search first. */
-    private static boolean isNearlyUnique(
-            Pipeline.Scan origin, Column key, double members, PhysicalPlanner.Counts facts) {
+    private static boolean isNearlyUnique(Pipeline.Scan origin, Column key, PhysicalPlanner.Counts facts) {
         if (key.equals(Column.ID)) {
             return true;
         }
         ColumnStatistics values = facts.statistics(origin.index(), key, documents(origin));
-        return values.most() * Costs.MEMBERS_PER_KEY >= values.rows() * values.present()
-                && values.common().values().stream().allMatch(share -> share * members <= Costs.MEMBERS_OF_HOT_KEY);
+        return values.most() * Costs.MEMBERS_PER_KEY >= values.rows() * values.present();
+    }
+
+    /**
+     * The scan gives a row for each member with its key. Where hot keys make more such pairs than it costs to send all the keys, a hash
+     * join can aggregate or search first. A key that the scan's sample does not find common is taken to have the usual rows.
+     */
+    private static boolean makesFewPairs(Candidate side, Pipeline.Scan scan, PhysicalPlanner.Counts facts) {
+        if (side.key().equals(Column.ID)) {
+            return true;
+        } else if (!isNearlyUnique(side.origin, side.key(), facts)) {
+            return false;
+        }
+        List<Map.Entry<Long, Double>> hot =
+                facts.statistics(side.origin.index(), side.key(), documents(side.origin)).common().entrySet().stream()
+                        .filter(value -> value.getValue() * side.rows > Costs.MEMBERS_OF_HOT_KEY)
+                        .toList();
+        if (hot.isEmpty()) {
+            return true;
+        }
+        ColumnStatistics joined = facts.statistics(scan.index(), columnOf(scan, side.output), documents(scan));
+        double usualShare = joined.present() / Math.max(1, joined.distinct());
+        double pairs = 0;
+        for (Map.Entry<Long, Double> value : hot) {
+            pairs += value.getValue()
+                    * side.rows
+                    * joined.common().getOrDefault(value.getKey(), usualShare)
+                    * documents(scan);
+        }
+        return pairs <= side.rows * (Costs.PAIRS_PER_SENT_KEY + usualShare * documents(scan));
     }
 
     private static Optional<Candidate> candidate(PhysicalPlan plan, Pipeline pipeline, int at) {

@@ -17,6 +17,7 @@ import io.cutline.plan.physical.TopNPushdown;
 import io.cutline.shard.ScanSpec;
 import io.cutline.sql.Session;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -52,6 +53,10 @@ class RealSizePlansTest {
         final Map<String, Double> passing = new HashMap<>(Map.of("buyers", 1 / 3.0));
         private final Map<List<String>, ColumnStatistics> statistics = new HashMap<>();
         private final SplittableRandom random;
+
+        /** By index, the share of its rows whose domain is a placeholder. */
+        final Map<String, Double> unknown = new HashMap<>();
+
         double scale = 1;
         int sets = 16;
 
@@ -86,12 +91,11 @@ class RealSizePlansTest {
             return statistics.computeIfAbsent(List.of(index, column.name()), _ -> {
                 LongStream values = random.doubles().mapToLong(u ->
                         (long) Math.pow(1 + u * (Math.pow(keys, power) - 1), 1 / power));
-                return ColumnStatistics.ofSample(
-                        (keys == documents ? values.distinct() : values)
-                                .limit(SAMPLED)
-                                .toArray(),
-                        0,
-                        documents);
+                long[] sample = (keys == documents ? values.distinct() : values)
+                        .limit(SAMPLED)
+                        .toArray();
+                Arrays.fill(sample, 0, domain ? (int) (SAMPLED * unknown.getOrDefault(index, 0.0)) : 0, -1);
+                return ColumnStatistics.ofSample(sample, 0, documents);
             });
         }
 
@@ -184,6 +188,18 @@ class RealSizePlansTest {
                                                 .isPresent())
                                         .count()
                                 == plan.tables().size());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, true", "0.01, false"})
+    void aDomainThatManySuppliersShareCountsByItsPairs(double shareOfOrders, boolean byNumbers) {
+        Coordinator counts = new Coordinator(0);
+        counts.unknown.putAll(Map.of("suppliers", 0.003, "orders", shareOfOrders));
+        counts.passing.put("suppliers", 0.02);
+        PhysicalPlan plan =
+                counts.plan(compile("SELECT s.category, max(o.amount_cents)" + JOIN + "WHERE" + CHOSEN + "GROUP BY 1"));
+
+        assertThat(NumberedJoin.of(plan, plan.answer(), counts).isPresent()).isEqualTo(byNumbers);
     }
 
     @ParameterizedTest
