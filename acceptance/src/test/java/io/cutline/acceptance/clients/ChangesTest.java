@@ -102,6 +102,18 @@ class ChangesTest {
     }
 
     @Test
+    void writesThatLaterOnesHaveReplacedTakeNoRoomInAPage() {
+        create("hot");
+        String busy = "{\"index\": {\"_id\": \"busy\"}}\n{}\n".repeat(300);
+        rest.bulk("/hot/_bulk", busy + busy.replace("busy", "busier") + bulk(new Random(1), 40))
+                .require();
+        Follower follower = new Follower("/hot/_changes");
+
+        assertThat(follower.apply(follower.ask(0, 100).require())).as("whole").isTrue();
+        follower.assertEquals("hot");
+    }
+
+    @Test
     void aCopyIsExactBesideWritesOnAnyNodeAndThroughADeath() {
         create("orders");
         Random random = new Random(62);

@@ -1,5 +1,6 @@
 package io.cutline.server.feed;
 
+import com.google.common.collect.Maps;
 import io.cutline.cluster.data.GroupCalls.Operation;
 import io.cutline.cluster.data.GroupCalls.Result;
 import io.cutline.cluster.write.FeedCalls;
@@ -12,6 +13,7 @@ import io.cutline.metadata.GroupInfo;
 import io.cutline.metadata.IndexInfo;
 import io.cutline.metadata.MetadataView;
 import io.cutline.shard.Write;
+import io.cutline.shard.feed.Change;
 import io.cutline.shard.feed.ChangePage;
 import io.cutline.shard.feed.FeedPosition;
 import io.cutline.shard.feed.PageRequest;
@@ -27,12 +29,14 @@ import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Reads a page of an index's changes, from all its shards at one cut. Its methods block. */
 public final class ChangeFeed {
     private static final Duration MAX_STALENESS = Duration.ofSeconds(30);
     private static final int PAGE_BYTES = 8 << 20;
     private static final int LEAST_BYTES_OF_A_GROUP = 32 << 10;
+    private static final int LEAST_BYTES_OF_A_ROUND = PAGE_BYTES / 8;
 
     /**
      * @param after empty for a first copy
@@ -74,8 +78,7 @@ public final class ChangeFeed {
                 throw ErrorCode.CUT_UNAVAILABLE.error("[", index.name(), "] has just been reshaped: ask again");
             }
             long[] cut = lease.cut().seqNos(index);
-            List<PageRequest> requests = share(wanted.mostChanges(), from.shards(), cut);
-            List<ChangePage.Read> pages = pages(wanted, requests, charge);
+            List<ChangePage.Read> pages = pages(wanted, from.shards(), cut, charge);
             List<FeedPosition> next = pages.stream().map(ChangePage.Read::next).toList();
             boolean isWhole = IntStream.range(0, cut.length)
                     .allMatch(shard -> next.get(shard).afterSeqNo() == cut[shard]);
@@ -90,7 +93,7 @@ public final class ChangeFeed {
     /** For a follower that needs no cut. No number may be below that of an earlier call. */
     public List<ChangePage.Read> readThrough(
             IndexInfo index, List<FeedPosition> from, long[] seqNos, Optional<String> feed, int mostChanges) {
-        return pages(new Wanted(index, Optional.empty(), feed, mostChanges), share(mostChanges, from, seqNos), _ -> {});
+        return pages(new Wanted(index, Optional.empty(), feed, mostChanges), from, seqNos, _ -> {});
     }
 
     /** Ends a named feed's hold on deletes, if it has one. */
@@ -123,42 +126,64 @@ public final class ChangeFeed {
         return new FeedCursor(index.uuid(), index.epoch(), 0, shards);
     }
 
-    /** The shards that are furthest behind come first. A long copy then reads few shards for each page, and much of each. */
-    private static List<PageRequest> share(int mostChanges, List<FeedPosition> from, long[] cut) {
-        IntFunction<Long> backlog =
-                shard -> Math.max(0, cut[shard] - from.get(shard).afterSeqNo());
-        PageRequest[] requests = new PageRequest[cut.length];
-        int left = mostChanges;
-        for (int shard : IntStream.range(0, cut.length)
-                .boxed()
-                .sorted(Comparator.comparingLong(each -> -backlog.apply(each)))
-                .toList()) {
-            int most = (int) Math.min(left, backlog.apply(shard));
-            requests[shard] = new PageRequest(shard, from.get(shard), cut[shard], most);
-            left -= most;
-        }
-        return List.of(requests);
-    }
-
-    private List<ChangePage.Read> pages(Wanted wanted, List<PageRequest> requests, LongConsumer charge) {
+    /** A backlog counts writes that later ones have replaced, so a shard may leave most of its share unused. The others then get that. */
+    private List<ChangePage.Read> pages(Wanted wanted, List<FeedPosition> from, long[] cut, LongConsumer charge) {
         IndexInfo index = wanted.index();
-        long changes = Math.max(
-                1, requests.stream().mapToLong(PageRequest::mostChanges).sum());
-        Function<GroupInfo, Operation.ReadChanges> reads = group -> {
-            List<PageRequest> own = shardsOf(group).stream().map(requests::get).toList();
-            long most = own.stream().mapToLong(PageRequest::mostChanges).sum();
-            int bytes = most == 0 ? 0 : (int) Math.max(LEAST_BYTES_OF_A_GROUP, PAGE_BYTES * most / changes);
-            return new Operation.ReadChanges(own, bytes, wanted.feed());
-        };
-        charge.accept(index.groups().stream()
-                .map(reads)
+        Map<GroupInfo, Operation.ReadChanges> first =
+                byGroup(index, PageShares.first(wanted.mostChanges(), from, cut), PAGE_BYTES, wanted.feed());
+        charge.accept(first.values().stream()
                 .mapToLong(Operation.ReadChanges::mostBytes)
                 .sum());
-        List<ChangePage.Read> pages = new ArrayList<>();
-        inEachGroup(index, group -> read(index, group, reads.apply(group))).forEach(pages::addAll);
+        List<ChangePage.Read> pages = round(index, first, charge);
+        while (true) {
+            List<Change> changes =
+                    pages.stream().flatMap(page -> page.changes().stream()).toList();
+            long roomBytes =
+                    PAGE_BYTES - changes.stream().mapToLong(Change::bytes).sum();
+            List<PageRequest> further = PageShares.further(wanted.mostChanges() - changes.size(), pages, cut);
+            if (roomBytes < LEAST_BYTES_OF_A_ROUND || further.stream().allMatch(each -> each.mostChanges() == 0)) {
+                return pages;
+            }
+            // Only the position that the follower has sent may move its hold.
+            List<ChangePage.Read> more = round(index, byGroup(index, further, roomBytes, Optional.empty()), charge);
+            pages = IntStream.range(0, cut.length)
+                    .mapToObj(joining(pages, more, further))
+                    .toList();
+        }
+    }
 
-        // A document that is wider than its group's share would stop its shard for good. One such is read with each
-        // page.
+    private static IntFunction<ChangePage.Read> joining(
+            List<ChangePage.Read> earlier, List<ChangePage.Read> later, List<PageRequest> asked) {
+        return shard -> asked.get(shard).mostChanges() == 0
+                ? earlier.get(shard)
+                : new ChangePage.Read(
+                        Stream.concat(earlier.get(shard).changes().stream(), later.get(shard).changes().stream())
+                                .toList(),
+                        later.get(shard).next(),
+                        later.get(shard).unfitBytes());
+    }
+
+    /** Each group gets bytes in proportion to the changes that it is asked for. */
+    private static Map<GroupInfo, Operation.ReadChanges> byGroup(
+            IndexInfo index, List<PageRequest> requests, long roomBytes, Optional<String> feed) {
+        long changes = requests.stream().mapToLong(PageRequest::mostChanges).sum();
+        return Maps.toMap(index.groups(), group -> {
+            List<PageRequest> own = shardsOf(group).stream().map(requests::get).toList();
+            long most = own.stream().mapToLong(PageRequest::mostChanges).sum();
+            int bytes = most == 0 ? 0 : (int) Math.max(LEAST_BYTES_OF_A_GROUP, roomBytes * most / changes);
+            return new Operation.ReadChanges(own, bytes, feed);
+        });
+    }
+
+    private List<ChangePage.Read> round(
+            IndexInfo index, Map<GroupInfo, Operation.ReadChanges> reads, LongConsumer charge) {
+        List<PageRequest> requests =
+                reads.values().stream().flatMap(read -> read.shards().stream()).toList();
+        List<ChangePage.Read> pages = new ArrayList<>();
+        inEachGroup(index, group -> read(index, group, reads.get(group))).forEach(pages::addAll);
+
+        // A document that is wider than its group's share would stop its shard for good. One such is read in each
+        // round.
         IntStream.range(0, pages.size())
                 .filter(shard ->
                         pages.get(shard).changes().isEmpty() && pages.get(shard).unfitBytes() > 0)

@@ -3,11 +3,13 @@ package io.cutline.shard.feed;
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import io.cutline.core.ErrorCode;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -24,6 +26,9 @@ public record KeptDeletes(Map<String, Long> holds, long droppedThroughMillis) {
     public static final Duration LONGEST_HOLD = Duration.ofHours(24);
 
     public static final int MOST_FEEDS = 16;
+
+    /** From wire level 10 on. No client can use it, and it is not among the {@link #MOST_FEEDS}. */
+    public static final String OF_A_RESHAPE = "_reshape";
 
     private static final Duration MOVE_EVERY = Duration.ofMinutes(1);
     private static final Pattern NAME = Pattern.compile("[a-z0-9][a-z0-9_.-]{0,63}");
@@ -67,12 +72,16 @@ public record KeptDeletes(Map<String, Long> holds, long droppedThroughMillis) {
     /** @param sinceMillis empty to end the feed's hold */
     public KeptDeletes with(String feed, Optional<Long> sinceMillis) {
         Map<String, Long> next = new TreeMap<>(holds);
-        next.compute(checkName(feed), (_, _) -> sinceMillis.orElse(null));
-        if (next.size() > MOST_FEEDS) {
+        next.compute(feed.equals(OF_A_RESHAPE) ? feed : checkName(feed), (_, _) -> sinceMillis.orElse(null));
+        if (namedIn(next).size() > MOST_FEEDS) {
             throw ErrorCode.BAD_REQUEST.error(
-                    "an index has ", MOST_FEEDS, " named feeds at most. Delete one of ", holds.keySet());
+                    "an index has ", MOST_FEEDS, " named feeds at most. Delete one of ", namedIn(holds));
         }
         return new KeptDeletes(next, droppedThroughMillis);
+    }
+
+    private static Set<String> namedIn(Map<String, Long> holds) {
+        return Sets.difference(holds.keySet(), Set.of(OF_A_RESHAPE));
     }
 
     public String encode() {

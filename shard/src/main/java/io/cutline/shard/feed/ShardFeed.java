@@ -16,7 +16,7 @@ public interface ShardFeed {
      * Never leaves a change out: a page that is full ends early.
      *
      * @param mostBytes as {@link Change#bytes} counts them
-     * @param memory pays for the scan, which may leave charges on it
+     * @param memory pays for the page and its scan, and is left with those charges
      */
     ChangePage read(PageRequest request, long mostBytes, MemoryAccount memory) throws IOException;
 

@@ -107,17 +107,34 @@ public abstract sealed class Part implements ColumnSource permits Segment, Memta
     /** The length of each {@link #source}, for rows that rise. */
     public final int[] sourceLengths(int[] rows, Turns reads) throws IOException {
         int[] lengths = new int[rows.length];
+        readSources(rows, reads, READ_BYTES_PER_TURN, (place, source) -> {
+            lengths[place] = source.length;
+            return true;
+        });
+        return lengths;
+    }
+
+    /** Takes sources one by one, and says whether to go on. It must wait for nothing. */
+    public interface SourceSink {
+        boolean accept(int place, byte[] source);
+    }
+
+    /** Hands on each {@link #source} with its place among these rows, which rise. False once the sink has said so. */
+    final boolean readSources(int[] rows, Turns reads, int bytesPerTurn, SourceSink sink) throws IOException {
         int done = 0;
         while (done < rows.length) {
             try (Turns.Turn _ = reads.take(3L * readBufferBytes())) {
                 Sources sources = sources();
-                for (long bytes = 0; done < rows.length && bytes < READ_BYTES_PER_TURN; done++) {
-                    lengths[done] = sources.of(rows[done]).length;
-                    bytes += lengths[done];
+                for (long bytes = 0; done < rows.length && bytes < bytesPerTurn; done++) {
+                    byte[] source = sources.of(rows[done]);
+                    if (!sink.accept(done, source)) {
+                        return false;
+                    }
+                    bytes += source.length;
                 }
             }
         }
-        return lengths;
+        return true;
     }
 
     /** What is allocated to read any of its sources, beside the copy. */

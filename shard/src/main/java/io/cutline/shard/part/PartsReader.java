@@ -1,14 +1,20 @@
 package io.cutline.shard.part;
 
 import io.cutline.core.data.Column;
+import io.cutline.core.memory.Turns;
 import io.cutline.shard.Misfit;
 import io.cutline.shard.ShardReader;
+import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /** A shard's parts at some moment, read as of a number that they had reached. */
 public final class PartsReader implements ShardReader {
+    /** Each turn decompresses its first block again. */
+    private static final int SOURCE_BYTES_PER_TURN = 1 << 20;
+
     private final LiveShard source;
     private final int group;
     private final long seqNo;
@@ -63,6 +69,29 @@ public final class PartsReader implements ShardReader {
         }
         parts.getFirst().history.fitting().noteFitting(field, seqNo);
         return Optional.empty();
+    }
+
+    /** Hands on the sources of the rows with these rising numbers, as they are stored. False once the sink has said so. */
+    public boolean readSources(long[] seqNos, Turns reads, Part.SourceSink sink) throws IOException {
+        int done = 0;
+        for (Part part : parts()) {
+            int first = done;
+            int rows = part.rowsThrough(seqNo);
+            while (rows > 0 && done < seqNos.length && seqNos[done] <= part.seqNo(rows - 1)) {
+                done++;
+            }
+            int[] own = Arrays.stream(seqNos, first, done)
+                    .mapToInt(number -> part.rowsThrough(number) - 1)
+                    .toArray();
+            if (!part.readSources(
+                    own, reads, SOURCE_BYTES_PER_TURN, (place, source) -> sink.accept(first + place, source))) {
+                return false;
+            }
+        }
+        if (done < seqNos.length) {
+            throw new IllegalArgumentException("the reader has no row " + seqNos[done]);
+        }
+        return true;
     }
 
     /** Empty if it has no rows. */

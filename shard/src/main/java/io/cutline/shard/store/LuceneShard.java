@@ -295,7 +295,7 @@ public final class LuceneShard implements Shard, LiveShard {
 
     @Override
     public ShardFeed feed() {
-        return new StoredFeed(this, state, workshop.cache());
+        return new StoredFeed(this, state, workshop.cache(), workshop.reads());
     }
 
     @Override

@@ -4,6 +4,8 @@ import io.cutline.core.data.Batch;
 import io.cutline.core.data.Column;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.memory.MemoryAccount;
+import io.cutline.core.memory.Reservation;
+import io.cutline.core.memory.Turns;
 import io.cutline.shard.ScanSpec;
 import io.cutline.shard.Scanner;
 import io.cutline.shard.Shard;
@@ -17,22 +19,22 @@ import io.cutline.shard.feed.PageRequest;
 import io.cutline.shard.feed.ShardFeed;
 import io.cutline.shard.feed.ShardStanding;
 import io.cutline.shard.part.Newest;
+import io.cutline.shard.part.PartsReader;
 import io.cutline.shard.scan.ColumnScanner;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
+import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 
 /** Makes pages of changes by merging a scan of a shard's live rows with its tombstones. */
-record StoredFeed(LuceneShard shard, ShardState state, ColumnCache cache) implements ShardFeed {
-    private static final ScanSpec ROWS = new ScanSpec(
-            List.of(Column.ID, Column.SEQ_NO, Column.VERSION, Column.SOURCE),
-            Expr.TRUE,
-            List.of(),
-            List.of(0, 1, 2, 3));
+record StoredFeed(LuceneShard shard, ShardState state, ColumnCache cache, Turns reads) implements ShardFeed {
+    /** The sources are read beside it, as bytes. As text, a wide one would take four times its size. */
+    private static final ScanSpec ROWS =
+            new ScanSpec(List.of(Column.ID, Column.SEQ_NO, Column.VERSION), Expr.TRUE, List.of(), List.of(0, 1, 2));
 
     @Override
     public ShardStanding standing() {
@@ -57,10 +59,10 @@ record StoredFeed(LuceneShard shard, ShardState state, ColumnCache cache) implem
             }
             try (ShardReader reader = opened) {
                 // One more than fits, so that a page which has taken them all has missed none.
-                page.deletes.addAll(state.keptTombstones(from.afterSeqNo() + 1, request.mostChanges() + 1)
+                page.deletes.addAll(state.keptTombstones(firstDeleteFor(from), request.mostChanges() + 1)
                         .found());
                 new ColumnScanner(ROWS, column -> cache.field(shard.settings().index(), column))
-                        .scan(reader, from.afterSeqNo(), page);
+                        .scan(reader, from.afterSeqNo(), new Rows((PartsReader) reader, reads, page, memory));
                 page.takeDeletesThrough(request.cutSeqNo());
             }
         }
@@ -76,40 +78,54 @@ record StoredFeed(LuceneShard shard, ShardState state, ColumnCache cache) implem
                 page.changes, new FeedPosition(page.throughSeqNo, from.firstSeqNo(), since), page.unfitBytes);
     }
 
+    /**
+     * Of the deletes from before a follower began, it gets only those that writers still see. It needs none of them, and a reshape's copy
+     * would show the others to writers again.
+     */
+    private long firstDeleteFor(FeedPosition from) throws IOException {
+        long needed = from.needsDeletesAfter() + 1;
+        return from.afterSeqNo() >= from.firstSeqNo()
+                ? needed
+                : state.tombstones(from.afterSeqNo() + 1, 1).stream()
+                        .mapToLong(seen -> seen.version().seqNo())
+                        .reduce(needed, Math::min);
+    }
+
+    /** Gives a page each row of a scan, with its source. */
+    private record Rows(PartsReader reader, Turns reads, Page page, MemoryAccount memory) implements Scanner.Pages {
+        @Override
+        public boolean accept(Batch rows, long lastSeqNo) {
+            long[] seqNos = new long[rows.rows()];
+            Arrays.setAll(seqNos, row -> (Long) rows.row(row).get(1));
+            try {
+                return reader.readSources(seqNos, reads, (row, source) -> {
+                    List<Object> values = rows.row(row);
+                    page.takeDeletesThrough(seqNos[row]);
+                    return page.take(
+                            new Change((String) values.get(0), seqNos[row], (Long) values.get(2), Optional.of(source)));
+                });
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+    }
+
     /** It reaches the cut, unless a change finds no room. Then it ends just before that one. */
-    private static final class Page implements Scanner.Pages {
+    private static final class Page {
         private final PageRequest request;
-        private final MemoryAccount memory;
+        private final Reservation held;
         private final Deque<Newest.Tombstone> deletes = new ArrayDeque<>();
         private final List<Change> changes = new ArrayList<>();
-        private long roomBytes;
+        private final long mostBytes;
+        private long bytes;
         private long throughSeqNo;
         private int unfitBytes;
 
-        Page(PageRequest request, long roomBytes, MemoryAccount memory) {
+        Page(PageRequest request, long mostBytes, MemoryAccount memory) {
             this.request = request;
-            this.roomBytes = roomBytes;
-            this.memory = memory;
+            this.mostBytes = mostBytes;
+            this.held = new Reservation(memory);
             this.throughSeqNo = request.cutSeqNo();
-        }
-
-        @Override
-        public MemoryAccount memory() {
-            return memory;
-        }
-
-        @Override
-        public boolean accept(Batch rows, long lastSeqNo) {
-            for (int row = 0; row < rows.rows(); row++) {
-                List<Object> values = rows.row(row);
-                long seqNo = (Long) values.get(1);
-                byte[] source = ((String) values.get(3)).getBytes(StandardCharsets.UTF_8);
-                takeDeletesThrough(seqNo);
-                if (!take(new Change((String) values.get(0), seqNo, (Long) values.get(2), Optional.of(source)))) {
-                    return false;
-                }
-            }
-            return true;
         }
 
         void takeDeletesThrough(long seqNo) {
@@ -120,16 +136,18 @@ record StoredFeed(LuceneShard shard, ShardState state, ColumnCache cache) implem
             }
         }
 
-        private boolean take(Change change) {
+        boolean take(Change change) {
             if (change.seqNo() > throughSeqNo) {
                 return false;
             }
-            if (changes.size() == request.mostChanges() || change.bytes() > roomBytes) {
+            boolean fits = bytes + change.bytes() <= mostBytes;
+            if (changes.size() == request.mostChanges() || !fits) {
                 throughSeqNo = change.seqNo() - 1;
-                unfitBytes = change.bytes() > roomBytes ? change.bytes() : 0;
+                unfitBytes = fits ? 0 : change.bytes();
                 return false;
             }
-            roomBytes -= change.bytes();
+            bytes += change.bytes();
+            held.cover(bytes);
             return changes.add(change);
         }
     }

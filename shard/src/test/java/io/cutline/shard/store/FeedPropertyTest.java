@@ -1,6 +1,7 @@
 package io.cutline.shard.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutline.core.memory.MemoryAccount;
 import io.cutline.shard.Lookup;
@@ -18,6 +19,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
@@ -198,6 +200,52 @@ class FeedPropertyTest {
 
         assertThat(readAll(position)).isInstanceOf(ChangePage.Forgotten.class);
         assertThat(replicas[0].shard.feed().kept().holds()).isEmpty();
+    }
+
+    @Test
+    void aFirstCopyGetsOnlyTheEarlierDeletesThatWritersSee() throws IOException {
+        log(List.of(OneShard.document("d1", 1), OneShard.document("d2", 1)));
+        log(new Write.KeepDeletes(
+                "slow", Optional.of(replicas[0].shard.feed().beginning().sinceMillis())));
+        log(delete("d1"));
+        pass(Duration.ofHours(1));
+        log(delete("d2"));
+
+        assertThat(((ChangePage.Read) readAll(replicas[0].shard.feed().beginning())).changes())
+                .extracting(Change::id)
+                .containsExactly("d2");
+    }
+
+    @Test
+    void aWideDocumentIsChargedAboutItsSize() throws IOException {
+        byte[] wide = ("{\"pad\":\"" + "x".repeat(4 << 20) + "\"}").getBytes(StandardCharsets.UTF_8);
+        log(new Write.Index("d1", wide, Optional.empty()));
+        replicas[1].settle(70);
+        for (OneShard replica : replicas) {
+            LongSummaryStatistics charged = new LongSummaryStatistics();
+            MemoryAccount memory = bytes -> {
+                charged.accept(bytes);
+                assertThat(charged.getSum()).isLessThan(2L * wide.length);
+            };
+            var request = new PageRequest(0, replica.shard.feed().beginning(), 0, 10);
+
+            var page = (ChangePage.Read) replica.shard.feed().read(request, 8 << 20, memory);
+
+            assertThat(page.changes().getFirst().source().orElseThrow()).isEqualTo(wide);
+            assertThat(charged.getSum()).isGreaterThan(wide.length);
+        }
+    }
+
+    @Test
+    void aReshapeTakesNoneOfTheFeedsNames() throws IOException {
+        log(IntStream.range(0, KeptDeletes.MOST_FEEDS)
+                .<Write>mapToObj(feed -> new Write.KeepDeletes("feed" + feed, Optional.of(0L)))
+                .toList());
+
+        assertThat(log(new Write.KeepDeletes(KeptDeletes.OF_A_RESHAPE, Optional.of(0L))))
+                .isInstanceOf(WriteResult.Unchanged.class);
+        assertThatThrownBy(() -> KeptDeletes.checkName(KeptDeletes.OF_A_RESHAPE))
+                .hasMessageContaining("a feed's name");
     }
 
     @Test
