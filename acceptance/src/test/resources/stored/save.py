@@ -164,6 +164,20 @@ class Contents:
         self.offer("roles", "PUT /_security/role/readers", {"rights": {"single": "read"}})
         self.offer("roles", "PUT /_security/user/bo", {"password": PASSWORD, "roles": ["readers"]})
 
+    def reshape(self) -> None:
+        """One has ended, and one is under way. Format 9 left the sub-fields of the first as they were, arrays or not."""
+        array, scalar = {"type": "keyword", "meta": {"array": "true"}}, {"type": "keyword"}
+        sub_fields = {"fields": {"words": {"type": "text"}}}
+        fields = {"one": array | sub_fields, "many": scalar | sub_fields, "n": {"type": "integer"}}
+        changes = {"reshaped": {"one": scalar, "many": array}, "reshaping": {"n": {"type": "double"}}}
+        for index, changed in changes.items():
+            self.cluster.must(f"PUT /{index}", {"mappings": {"properties": fields}})
+            for n in range(10):
+                self.cluster.must(f"PUT /{index}/_doc/{n}", {"one": f"a{n}", "many": f"b{n}", "n": n})
+            body = {"mappings": {"properties": changed}, "switch": "auto" if index == "reshaped" else "manual"}
+            self.offer("reshapes", f"POST /{index}/_reshape?wait_for_completion", body)
+        self.offer("reshapes", "DELETE /reshaped/_reshape")
+
     def write(self, first: int) -> None:
         """Adds 30 documents, and changes and deletes some of them and of the 30 before."""
         # Format 3 showed a field only in the documents that came after it was mapped.
@@ -221,6 +235,7 @@ class Contents:
                 for first in range(0, IDS if of_folders else IDS - 30, 30):
                     probe(f"PUT /{index}/_doc/buried{first}?version_type=external&version={first + 199}", {})
         probe("GET /deleted")
+        query("SELECT _id, * FROM reshaped ORDER BY _id")
         if "aliases" not in self.lacks:
             query("SELECT count(*) FROM current")
         if "views" not in self.lacks:
@@ -254,12 +269,13 @@ def fill(cluster: Cluster) -> dict[str, Any]:
     cluster.end(signal.SIGTERM)
     cluster.start()
     contents.write(30)
+    contents.reshape()
     cluster.must("DELETE /deleted")
     cluster.must("DELETE /_security/user/gone")
     for index in ("copied", "single"):
         cluster.must(f"PUT /{index}/_mapping", {"properties": {"late": {"type": "keyword"}}})
     addresses = [f"--http={cluster.hosts[0]}:{HTTP_PORT}", f"--sql={cluster.hosts[0]}:{SQL_PORT}"]
-    cluster.cutline("backup", *addresses, str(cluster.work / "backup"), "copied", "single")
+    cluster.cutline("backup", *addresses, str(cluster.work / "backup"), "copied", "single", "reshaped")
     if cluster.has_snapshots:
         cluster.must("PUT /_snapshot/saved", {"type": "fs", "settings": {"location": "snapshots"}})
         cluster.must("PUT /_snapshot/saved/all?wait_for_completion=true", {"include_global_state": True})

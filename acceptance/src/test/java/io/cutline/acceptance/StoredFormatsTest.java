@@ -37,6 +37,8 @@ class StoredFormatsTest {
     /** From this format on, an only replica that was killed stays closed on any machine but the one that saved it. */
     private static final int KNOWS_ITS_MACHINE = 8;
 
+    private static final int HAS_RESHAPES = 9;
+
     @TempDir
     Path dir;
 
@@ -46,7 +48,8 @@ class StoredFormatsTest {
 
     /** The three nodes were killed, so their last writes are only in the logs, and must replay with the meaning that they had. */
     @ParameterizedTest
-    @ValueSource(strings = {"4-f5f98ea", "4-ba9da66c", "5-17db488a", "6-10d010e9", "7-fd08bf64", "8-09c368c4"})
+    @ValueSource(
+            strings = {"4-f5f98ea", "4-ba9da66c", "5-17db488a", "6-10d010e9", "7-fd08bf64", "8-09c368c4", "9-5ab525a0"})
     @EnabledOnOs(value = OS.LINUX, disabledReason = "The nodes need addresses of their own on loopback")
     void theFoldersOfAClusterOpenAfterAFullStop(String build) throws Exception {
         JsonNode answers = unpack(build).required("folders");
@@ -58,13 +61,19 @@ class StoredFormatsTest {
                 first.send("admin", "POST /single/_accept_data_loss", "").require();
             }
             cluster.awaitHealth("status", "green");
-            cluster.awaitHealth("wire_level", Integer.toString(WireLevel.LEAST_SHARED));
+            cluster.awaitHealth("wire_level", Integer.toString(Math.max(format, WireLevel.LEAST_SHARED)));
             for (int n = 0; n < StoredCluster.NODES; n++) {
                 int node = n;
                 assertSame(answers, (user, request, body) -> cluster.send(node, user, request, body));
             }
 
-            finishUpgrade(first);
+            if (format < HAS_RESHAPES) {
+                finishUpgradeFromLevel8(first);
+            } else {
+                assertReshapeGoesOn(first, "_switch", "4.5");
+                first.send("admin", "POST /_cluster/_finish_upgrade", "").require();
+                assertReshapeGoesOn(first, "_revert", "4");
+            }
             cluster.stop();
             cluster.start();
             cluster.awaitHealth("status", "green");
@@ -82,9 +91,18 @@ class StoredFormatsTest {
         }
     }
 
-    /** What must hold below this build's level, and what changes with it. */
-    private static void finishUpgrade(Client node) throws IOException {
+    /** The saved build began one that makes an integer a double, and left it ready. */
+    private static void assertReshapeGoesOn(Client node, String step, String half) throws IOException {
+        node.send("admin", "PUT /reshaping/_doc/" + step, "{\"one\": \"" + step + "\"}")
+                .require();
+        node.send("admin", "POST /reshaping/_reshape/" + step + "?wait_for_completion", "")
+                .require();
+        assertThat(sql(node, "SELECT max(n) / 2, count(*) FILTER (WHERE _id = '" + step + "') FROM reshaping"))
+                .contains("[[" + half + ",1]]");
+    }
 
+    /** What must hold at that level, and what changes above it. */
+    private static void finishUpgradeFromLevel8(Client node) throws IOException {
         node.send("admin", "PUT /late", "{}").require();
         node.send("admin", "PUT /late/_doc/odd", "{\"p\": 19.99}").require();
         node.send("admin", "PUT /late/_mapping", "{\"properties\": {\"p\": {\"type\": \"long\"}}}")
@@ -106,7 +124,8 @@ class StoredFormatsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"3-c8af770", "4-ba9da66c", "5-17db488a", "6-10d010e9", "7-fd08bf64", "8-09c368c4"})
+    @ValueSource(
+            strings = {"3-c8af770", "4-ba9da66c", "5-17db488a", "6-10d010e9", "7-fd08bf64", "8-09c368c4", "9-5ab525a0"})
     void aBackupIsRestored(String build) throws Exception {
         JsonNode answers = unpack(build).required("copies");
         try (LocalCluster cluster = LocalCluster.ofNodes(1).heap("512m").start()) {
@@ -125,7 +144,7 @@ class StoredFormatsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"6-10d010e9", "7-fd08bf64", "8-09c368c4"})
+    @ValueSource(strings = {"6-10d010e9", "7-fd08bf64", "8-09c368c4", "9-5ab525a0"})
     void aSnapshotIsRestored(String build) throws Exception {
         JsonNode answers = unpack(build).required("copies");
         try (LocalCluster cluster = LocalCluster.ofNodes(1)

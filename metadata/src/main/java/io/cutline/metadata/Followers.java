@@ -25,6 +25,25 @@ public final class Followers {
         return state.index(otherName(holder.name()));
     }
 
+    /** A holder's follower with all that the holder has gained, as the metadata has it after the reshape's next step. */
+    public static IndexInfo upToDate(IndexInfo holder, ClusterState state) {
+        return FollowerDefinition.of(
+                holder,
+                of(holder, state).orElseThrow(),
+                holder.reshape().orElseThrow().terms());
+    }
+
+    /** What an operator runs to go on without what an index has lost. A follower cannot be told to do that, so it is given up. */
+    public static String overrideFor(String name, ClusterState state) {
+        String shown = isHidden(name) ? otherName(name) : name;
+        Optional<IndexInfo> holder = state.index(shown).filter(_ -> isHidden(name));
+        return holder.flatMap(IndexInfo::reshape)
+                .filter(reshape -> !reshape.isInDoubt(state))
+                .map(reshape -> "DELETE /" + shown + "/_reshape"
+                        + (reshape.needsForceToDiscard(holder.orElseThrow(), state) ? "?force=true" : ""))
+                .orElse("cutline admin accept-data-loss " + shown);
+    }
+
     /** The indices that are being reshaped. */
     public static List<IndexInfo> holders(ClusterState state) {
         return state.followers().stream()

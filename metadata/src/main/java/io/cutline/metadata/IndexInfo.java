@@ -154,13 +154,18 @@ public record IndexInfo(
     }
 
     public String describeLoss() {
-        if (Followers.isHidden(name)) {
-            String holder = Followers.otherName(name);
-            return "the hidden copy of index [" + holder + "] has lost writes. To discard it: DELETE /" + holder
-                    + "/_reshape";
-        }
-        return "index [" + name + "] has lost writes, as when an old disk is put back. "
-                + "To go on with what is left, run: cutline admin accept-data-loss " + name;
+        return describeLoss(
+                Followers.isHidden(name)
+                        ? "DELETE /" + Followers.otherName(name) + "/_reshape"
+                        : "cutline admin accept-data-loss " + name);
+    }
+
+    /** @param override as {@link Followers#overrideFor} gives it */
+    public String describeLoss(String override) {
+        String loss = Followers.isHidden(name)
+                ? "the hidden copy of index [" + Followers.otherName(name) + "] has lost writes. "
+                : "index [" + name + "] has lost writes, as when an old disk is put back. ";
+        return loss + "To go on with what is left, run: " + override;
     }
 
     public IndexInfo inNextEpoch() {

@@ -1,9 +1,12 @@
 package io.cutline.metadata;
 
 import com.google.common.collect.ImmutableSortedMap;
+import io.cutline.core.wire.Added;
 import io.cutline.core.wire.Since;
 import io.cutline.core.wire.Tag;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 
 /**
@@ -48,9 +51,26 @@ public record Reshape(Terms terms, long turn, long history, UUID wanted, Stage s
      * @param original the index that held the name then
      * @param keepMillis for how long a former holder follows
      * @param pauseMillis after so long under a seal, an attempt at a switch is given up
+     * @param changedFields empty if it began at wire level 9
      */
     @Since(9)
-    public record Terms(UUID original, long keepMillis, long pauseMillis) {}
+    public record Terms(
+            UUID original,
+            long keepMillis,
+            long pauseMillis,
+            @Since(10) @Added(tag = 0) Optional<ChangedFields> changedFields) {
+        /** For one that changes no field. */
+        public Terms(UUID original, long keepMillis, long pauseMillis) {
+            this(original, keepMillis, pauseMillis, Optional.of(new ChangedFields(List.of(), List.of())));
+        }
+    }
+
+    /**
+     * @param names of the fields and sub-fields that the two indices define differently, or that only one has
+     * @param keepingValues those among them whose values the request has not asked to change
+     */
+    @Since(10)
+    public record ChangedFields(List<String> names, List<String> keepingValues) {}
 
     /**
      * How far the follower has got. It may have got further.
@@ -76,6 +96,11 @@ public record Reshape(Terms terms, long turn, long history, UUID wanted, Stage s
     /** Whether the shards may know of a switch that this state does not. */
     public boolean isInDoubt(ClusterState state) {
         return stage == Stage.RECOVERING || history != state.history().id();
+    }
+
+    /** Whether the follower may have writes that the holder lacks. */
+    boolean needsForceToDiscard(IndexInfo holder, ClusterState state) {
+        return isInDoubt(state) || holder.lostWrites() || hasAcceptedLoss();
     }
 
     /** Whether the follower may have writes that the holder has given up. */

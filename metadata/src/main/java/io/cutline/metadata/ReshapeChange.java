@@ -7,8 +7,11 @@ import io.cutline.core.wire.Since;
 import io.cutline.core.wire.Tag;
 import io.cutline.metadata.Reshape.Progress;
 import io.cutline.metadata.Reshape.Stage;
+import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** One step in the life of a {@link Reshape}. Those of its driver name their turn, and are refused in any other. */
 @Since(9)
@@ -22,7 +25,8 @@ public sealed interface ReshapeChange {
     /**
      * Lists an empty follower.
      *
-     * @param follower under the holder's name. It is given its own, and a later epoch if its line has had that one
+     * @param follower under the holder's name. It is given its own, and a later epoch if its line has had that one, and whatever the
+     *     holder has gained since it was planned
      */
     @Since(9)
     @Tag(0)
@@ -42,7 +46,9 @@ public sealed interface ReshapeChange {
             } else if (state.followers().size() >= MOST_AT_ONCE) {
                 throw ErrorCode.BAD_REQUEST.error("a cluster may have ", MOST_AT_ONCE, " reshapes at once");
             }
-            requireReplaceable(holder, follower, state);
+            requireReplaceable(holder, follower, terms, state);
+            IndexInfo listed =
+                    terms.changedFields().isPresent() ? FollowerDefinition.of(holder, follower, terms) : follower;
             Tenure tenure = holder.tenureSoFar();
             int epoch = Math.max(tenure.lastEpoch() + 1, follower.epoch());
             Reshape begun = new Reshape(
@@ -53,7 +59,7 @@ public sealed interface ReshapeChange {
                     Stage.COPYING,
                     Progress.NONE);
             return with(state, holder.with(tenure.reaching(epoch)), begun)
-                    .withIndex(follower.named(hidden)
+                    .withIndex(listed.named(hidden)
                             .inEpoch(epoch)
                             .with(new Tenure(tenure.line(), Tenure.NEVER, 0, epoch, Optional.empty())));
         }
@@ -95,7 +101,7 @@ public sealed interface ReshapeChange {
             require(from != Stage.STOPPED, holder);
             require(from != Stage.SEALING && (to != Stage.SEALING || from == Stage.READY), holder);
             return with(state, holder, old.at(to, progress).inTurn(to == Stage.SEALING ? nextTurn(state) : turn))
-                    .withIndex(followerOf(holder, state));
+                    .withIndex(Followers.upToDate(holder, state));
         }
     }
 
@@ -111,14 +117,14 @@ public sealed interface ReshapeChange {
         public ClusterState applyTo(ClusterState state) {
             IndexInfo holder = state.requireIndex(index);
             Reshape old = atStage(state, holder, turn, Stage.SEALING);
-            IndexInfo follower = followerOf(holder, state);
+            IndexInfo follower = Followers.upToDate(holder, state);
             require(old.wanted().equals(follower.uuid()), holder);
-            requireReplaceable(holder, follower, state);
+            requireReplaceable(holder, follower, old.terms(), state);
             return switched(state, holder, old.at(Stage.KEEPING, wayBack));
         }
     }
 
-    /** Ends the doubt after a loss of metadata. Both must have been sealed in this turn. */
+    /** Ends the doubt after a loss of metadata. Both must have been sealed in this turn, unless the holder is gone. */
     @Since(9)
     @Tag(4)
     record Recover(String index, long turn, boolean followerWasOpenLast) implements ReshapeChange {
@@ -153,7 +159,8 @@ public sealed interface ReshapeChange {
                         old.progress().problem());
             }
             boolean stays = original == holder.uuid().equals(old.terms().original());
-            UUID wanted = stays ? holder.uuid() : followerOf(holder, state).uuid();
+            UUID wanted =
+                    stays ? holder.uuid() : Followers.upToDate(holder, state).uuid();
             Stage stage = !stays && old.stage() == Stage.KEEPING ? Stage.COPYING : old.stage();
             return with(
                     state, holder, new Reshape(old.terms(), old.turn(), old.history(), wanted, stage, old.progress()));
@@ -175,7 +182,7 @@ public sealed interface ReshapeChange {
             keptIn.ifPresent(turn -> atStage(state, kept, turn, Stage.KEEPING));
             if (!forced) {
                 Reshape old = kept.reshape().orElseThrow(() -> none(index));
-                if (old.isInDoubt(state) || kept.lostWrites() || old.hasAcceptedLoss()) {
+                if (old.needsForceToDiscard(kept, state)) {
                     throw ErrorCode.VERSION_CONFLICT.error(
                             "the hidden copy of index [",
                             index,
@@ -211,7 +218,7 @@ public sealed interface ReshapeChange {
     }
 
     /** Throws unless the follower could take the holder's place, once it has its documents. */
-    static void requireReplaceable(IndexInfo holder, IndexInfo follower, ClusterState state) {
+    static void requireReplaceable(IndexInfo holder, IndexInfo follower, Reshape.Terms terms, ClusterState state) {
         holder.requireWhole();
         if (!holder.open()) {
             throw holder.notOpen();
@@ -220,28 +227,50 @@ public sealed interface ReshapeChange {
         } else if (holder.mapping().keepDeletesMillis() == Mapping.WHILE_IMPORTED.toMillis()) {
             throw ErrorCode.VERSION_CONFLICT.error("index [", holder.name(), "] is being imported");
         }
+        requireNoViewInTheWay(holder, follower, terms, state, _ -> false);
+    }
+
+    /** @param mayName whether whoever gets the refusal may know of the view of that name */
+    static void requireNoViewInTheWay(
+            IndexInfo holder, IndexInfo follower, Reshape.Terms terms, ClusterState state, Predicate<String> mayName) {
+        List<String> changed =
+                terms.changedFields().map(Reshape.ChangedFields::names).orElse(List.of());
+        List<Mapping.Field> dropped = holder.mapping().fields().stream()
+                .filter(field -> changed.contains(field.name())
+                        && follower.mapping().field(field.name()).isEmpty())
+                .toList();
         for (SavedView view : state.views().values()) {
             view.sources().stream()
                     .filter(source -> !source.isView()
                             && SavedViews.indicesNamed(state, source.name()).contains(holder))
-                    .forEach(source -> requireTypes(view, source, follower.mapping(), state));
+                    .flatMap(source -> needsOf(source, follower.mapping(), dropped, state))
+                    .findFirst()
+                    .ifPresent(need -> {
+                        throw ErrorCode.DEPENDENT_OBJECTS.error(
+                                mayName.test(view.name()) ? "view \"" + view.name() + '"' : "a view",
+                                " needs ",
+                                need,
+                                ". Drop it first, and create it again afterwards");
+                    });
         }
     }
 
-    private static void requireTypes(SavedView view, SavedView.Source source, Mapping mapping, ClusterState state) {
-        for (Mapping.Field field :
-                new Table(mapping, TableName.resolve(source.name(), state).nesting()).fields()) {
-            if (source.columns().stream()
-                    .anyMatch(
-                            column -> column.name().equals(field.nameInTable()) && column.type() != field.sqlType())) {
-                throw ErrorCode.DEPENDENT_OBJECTS.error(
-                        "view \"",
-                        view.name(),
-                        "\" needs the type of field [",
-                        field.name(),
-                        "]. Drop it first, and create it again afterwards");
-            }
-        }
+    /** What a view sees of one table, and would see no more by this mapping. */
+    private static Stream<String> needsOf(
+            SavedView.Source source, Mapping mapping, List<Mapping.Field> dropped, ClusterState state) {
+        List<String> nesting = TableName.resolve(source.name(), state).nesting();
+        Stream<String> retyped = new Table(mapping, nesting)
+                .fields().stream()
+                        .filter(field -> source.columns().stream()
+                                .anyMatch(column ->
+                                        column.name().equals(field.nameInTable()) && column.type() != field.sqlType()))
+                        .map(field -> "the type of field [" + field.name() + "]");
+        Stream<String> gone = dropped.stream()
+                .filter(field -> field.nesting().equals(nesting)
+                        && source.columns().stream()
+                                .anyMatch(column -> column.name().equals(field.nameInTable())))
+                .map(field -> "field [" + field.name() + "], which the reshape would drop");
+        return Stream.concat(retyped, gone);
     }
 
     static RuntimeException none(String index) {
@@ -256,12 +285,6 @@ public sealed interface ReshapeChange {
         IndexInfo holder = state.requireIndex(name);
         require(holder.uuid().equals(meant), holder);
         return holder;
-    }
-
-    /** With every field of the holder's. */
-    private static IndexInfo followerOf(IndexInfo holder, ClusterState state) {
-        IndexInfo follower = Followers.of(holder, state).orElseThrow();
-        return follower.withMapping(follower.mapping().including(holder.mapping()));
     }
 
     private static Reshape inTurn(IndexInfo holder, long turn) {
@@ -293,7 +316,7 @@ public sealed interface ReshapeChange {
     private static ClusterState switched(ClusterState state, IndexInfo holder, Reshape next) {
         long turn = nextTurn(state);
         Tenure old = holder.tenureSoFar();
-        IndexInfo follower = followerOf(holder, state);
+        IndexInfo follower = Followers.upToDate(holder, state);
         Reshape moved = new Reshape(next.terms(), turn, next.history(), follower.uuid(), next.stage(), next.progress());
         return Followers.traded(
                 state,

@@ -94,6 +94,22 @@ public final class SavedViews {
         return state.named(TableName.resolve(table, state).index());
     }
 
+    /** The names of the views that do not exist for one who may read only the indices of such names. */
+    public static Set<String> hiddenFrom(ClusterState state, Predicate<String> mayRead) {
+        Map<String, Boolean> known = new HashMap<>();
+        return reading(
+                state,
+                source -> !source.isView()
+                        && !known.computeIfAbsent(source.name(), table -> mayReadTable(state, table, mayRead)));
+    }
+
+    private static boolean mayReadTable(ClusterState state, String table, Predicate<String> mayRead) {
+        List<IndexInfo> indices = indicesNamed(state, table);
+        return indices.isEmpty()
+                ? mayRead.test(table)
+                : indices.stream().map(IndexInfo::name).allMatch(mayRead);
+    }
+
     /** The names of the views that read such a source, by themselves or through others. */
     public static Set<String> reading(ClusterState state, Predicate<SavedView.Source> wanted) {
         ListMultimap<String, String> readers = ArrayListMultimap.create();

@@ -9,6 +9,8 @@ import io.cutline.cluster.data.PreparedReplica;
 import io.cutline.core.data.Mapping;
 import io.cutline.metadata.Adoption;
 import io.cutline.metadata.IndexInfo;
+import io.cutline.metadata.IndexSettings;
+import io.cutline.shard.feed.Seal;
 import io.cutline.snapshot.adopt.AdoptionPlan;
 import io.cutline.snapshot.adopt.AdoptionSurvey.Copy;
 import java.util.List;
@@ -20,6 +22,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each replica is of shard 0, has no definition, and had the voters a, b and c. Those in plain "deleted" served to the end. */
@@ -51,7 +54,8 @@ class AdoptionPlanTest {
                         acknowledged,
                         flaws,
                         ids,
-                        where.endsWith(":deleted")));
+                        where.endsWith(":deleted"),
+                        Optional.empty()));
     }
 
     private static Copy sound(String where, long... ends) {
@@ -74,6 +78,43 @@ class AdoptionPlanTest {
         Adoption adoption = adopt(deposed, sound("b:deleted", 10, 12), sound("c:deleted", 10, 12));
         assertThat(sourcesOf(adoption)).containsExactly("b:deleted", "c:deleted");
         assertThat(adoption.doubts()).isEmpty();
+    }
+
+    /** An earlier build does not tell the seal. A definition can have missed the last switch. */
+    @ParameterizedTest
+    @CsvSource({
+        "_reshape:orders, untold, true",
+        "_reshape:orders, none, true",
+        "orders, closed, true",
+        "_reshape:orders, open, false",
+        "orders, none, false",
+        "orders, untold, false"
+    })
+    void anIndexThatFollowedAnotherMayLackItsWrites(String name, String seal, boolean isDoubted) {
+        UUID index = new UUID(2, 2);
+        var definition = new IndexInfo(name, index, 0, true, new IndexSettings(1, 0, 1), Mapping.EMPTY, List.of());
+        Optional<Seal> told = switch (seal) {
+            case "untold" -> Optional.empty();
+            case "none" -> Optional.of(Seal.NONE);
+            default -> Optional.of(new Seal(index, 7, seal.equals("closed"), 0, 7));
+        };
+        var replica = new PreparedReplica(
+                GROUP,
+                0,
+                List.of(9L),
+                Optional.of(definition),
+                Mapping.EMPTY,
+                List.of(List.of("a")),
+                through(9),
+                through(9),
+                List.of(),
+                Map.of(),
+                true,
+                told);
+
+        assertThat(adopt(new Copy(new Adoption.Source("a", "deleted"), replica)).doubts())
+                .hasSize(isDoubted ? 1 : 0)
+                .allMatch(doubt -> doubt.contains("reshape"));
     }
 
     @Test

@@ -188,6 +188,56 @@ class ReshapeTest {
     }
 
     @Test
+    void aValueThatWouldChangeIsAMisfitUnlessThatIsAskedFor() {
+        rest.put("/seconds", """
+                        {"mappings": {"properties": {"n": {"type": "date", "format": "epoch_second"}}}}""").require();
+        rest.put("/seconds/_doc/1", "{\"n\": 1704067200}").require();
+
+        assertThat(reshape("seconds", "?wait_for_completion", retype("date_nanos"))
+                        .body())
+                .contains("[1]", "would change", "[format]");
+
+        rest.delete("/seconds/_reshape").require();
+        reshape("seconds", "?wait_for_completion", """
+                "mappings": {"properties": {"n": {"type": "date_nanos", "format": null}}}""").require();
+        assertThat(latest("SELECT n FROM seconds").at("/rows/0/0").asText()).startsWith("1970-01-20");
+        rest.delete("/seconds").require();
+    }
+
+    @Test
+    void aCopyNeverComesBeforeItsFields() {
+        create("late", "long");
+        reshape("late", "?wait_for_completion", ONE_SHARD + ", \"switch\": \"manual\"")
+                .require();
+        rest.put("/late/_doc/new", "{\"price\": \"19.99\"}").require();
+        awaitStatus("late", now -> now.path("copied").asInt() == 51);
+        rest.put("/late/_mapping", """
+                        {"properties": {"price": {"type": "text", "fields": {"whole": {"type": "long"}}}}}""").require();
+
+        rest.post("/late/_reshape/_switch?wait_for_completion", "").require();
+
+        String query = "SELECT count(\"price.whole\") FROM late";
+        assertThat(rest.post("/_sql", Json.write(Map.of("query", query, "freshness", "latest")))
+                        .body())
+                .contains("42804", "[new]");
+        rest.delete("/late").require();
+    }
+
+    @Test
+    void aRevertThatIsCalledOffLetsTheOldIndexGo() {
+        create("kept", "integer");
+        reshape("kept", "?wait_for_completion", retype("long")).require();
+        rest.put("/kept/_doc/big", "{\"n\": 5000000000}").require();
+        assertThat(rest.post("/kept/_reshape/_revert?wait_for_completion", "").body())
+                .contains("do not fit");
+
+        rest.post("/kept/_reshape/_switch", "").require();
+
+        awaitStatus("kept", now -> now.path("stage").asText().equals("keeping"));
+        rest.delete("/kept").require();
+    }
+
+    @Test
     void aTransactionAndANamedCutGoOnReadingTheOldIndex() throws SQLException {
         create("held", "long");
         rest.put("/_cuts/before", "{\"indices\": [\"held\"]}").require();
@@ -244,7 +294,9 @@ class ReshapeTest {
                         .valueStream()
                         .anyMatch(index -> index.get("uuid").asText().equals(old)
                                 && index.get("replicas").size() == 6));
-        rest.post("/_adopt/lossy-" + old + "?as=former&wait_for_completion", "").require();
+        String adoption = "/_adopt/lossy-" + old + "?as=former&wait_for_completion";
+        assertThat(rest.post(adoption, "").body()).contains("by a reshape");
+        rest.post(adoption + "&accept_data_loss", "").require();
         // Its shards were sealed when they were set aside.
         assertThat(rest.put("/former/_doc/1", "{}").require().get("_version").asInt())
                 .isEqualTo(2);

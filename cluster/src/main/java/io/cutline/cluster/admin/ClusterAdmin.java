@@ -323,6 +323,11 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
 
     @Override
     public CompletableFuture<Void> acceptDataLoss(String name) {
+        return run(() -> new DoubtfulName(metadata, documents.feedCalls(), this::acceptLossOf).settle(name))
+                .thenCompose(_ -> acceptLossOf(name));
+    }
+
+    private CompletableFuture<Void> acceptLossOf(String name) {
         return override(Duration.ZERO, () -> {
             ClusterState state = metadata.syncPatiently().get();
             if (beingDeleted(state, name).isPresent()) {

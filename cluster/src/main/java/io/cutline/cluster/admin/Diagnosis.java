@@ -8,6 +8,7 @@ import io.cutline.cluster.placement.Shortages;
 import io.cutline.cluster.recovery.ReplicaCalls.NodeReport;
 import io.cutline.cluster.recovery.ReplicaReport;
 import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.Followers;
 import io.cutline.metadata.GroupInfo;
 import io.cutline.metadata.Health;
 import io.cutline.metadata.IndexInfo;
@@ -45,7 +46,7 @@ final class Diagnosis {
             examine("the metadata", state.metadata(), InitialPlacement.votersAmong(nodes));
         } else {
             fatal.add("the metadata has no leader that this node can reach");
-            noteAwaited("the metadata", List.of(state.metadata()), "accept-metadata-loss");
+            noteAwaited("the metadata", List.of(state.metadata()), "cutline admin accept-metadata-loss");
             noteVotersIfJustStarted();
         }
         survey.reports().values().stream()
@@ -116,8 +117,9 @@ final class Diagnosis {
     }
 
     private void examine(IndexInfo index) {
+        String override = Followers.overrideFor(index.name(), state);
         if (index.lostWrites()) {
-            fatal.add(index.describeLoss());
+            fatal.add(index.describeLoss(override));
         }
         if (index.restoring().isPresent()) {
             fatal.add(index.describeNotOpen());
@@ -125,12 +127,12 @@ final class Diagnosis {
             fatal.add(
                     "index [%s] waits for files that are damaged or missing. Put them back, or start the nodes that are away. "
                                     .formatted(index.name())
-                            + "To go on with what is left, run: cutline admin accept-data-loss " + index.name());
+                            + "To go on with what is left, run: " + override);
         } else {
-            examineVoters(index);
+            examineVoters(index, override);
             // A node that is cut off hears from no replica, though all may be well.
             if (survey.current()) {
-                noteAwaited("index [" + index.name() + "]", index.groups(), "accept-data-loss " + index.name());
+                noteAwaited("index [" + index.name() + "]", index.groups(), override);
             }
         }
         int wanted = index.settings().replicas() + 1;
@@ -167,7 +169,7 @@ final class Diagnosis {
         if (!awaited.isEmpty()) {
             fatal.add(
                     ("%s waits for %s, which may have writes that the other replicas lack. Start those nodes, or mend "
-                                    + "the network. Only if they are gone for good, run: cutline admin %s")
+                                    + "the network. Only if they are gone for good, run: %s")
                             .formatted(what, awaited, command));
         }
     }
@@ -187,7 +189,7 @@ final class Diagnosis {
                                 .formatted(status.members())));
     }
 
-    private void examineVoters(IndexInfo index) {
+    private void examineVoters(IndexInfo index, String override) {
         List<String> unlisted = index.groups().stream()
                 .flatMap(group -> survey.unlistedVoters(group).stream())
                 .distinct()
@@ -196,8 +198,8 @@ final class Diagnosis {
         if (!unlisted.isEmpty()) {
             fatal.add(
                     ("index [%s] waits for replicas on %s, which only another history of the metadata had. Once every node that "
-                                    + "can has rejoined, go on with what is left: cutline admin accept-data-loss %s")
-                            .formatted(index.name(), unlisted, index.name()));
+                                    + "can has rejoined, go on with what is left: %s")
+                            .formatted(index.name(), unlisted, override));
         }
     }
 

@@ -19,6 +19,7 @@ import io.cutline.shard.ScanSpec;
 import io.cutline.shard.Shard;
 import io.cutline.shard.ShardReader;
 import io.cutline.shard.ShardStore;
+import io.cutline.shard.feed.Seal;
 import io.cutline.shard.store.LuceneShardStore;
 import io.cutline.shard.store.Rewind;
 import java.io.IOException;
@@ -138,12 +139,14 @@ public final class ForgottenReplica {
         List<String> flaws = data.salvage(index, group).copy(folder, into, "none");
         GroupFiles.Checkpoint reached = Salvage.soundCheckpointIn(into).orElseThrow();
         Map<String, Integer> ids = new TreeMap<>();
+        // One entry orders the seals of all a group's shards.
+        Seal seal = Seal.NONE;
         for (int number = group.firstShard(); group.holds(number); number++) {
             Path shard = Seed.shardIn(into, number);
             if (definition.isEmpty() && ids.size() < PreparedReplica.ENOUGH_IDS) {
                 addIds(store, shard, new ShardStore.Settings(scratch, group.firstShard(), number, 1), ids);
             }
-            Rewind.to(reached.seqNos()[number - group.firstShard()], shard);
+            seal = Rewind.to(reached.seqNos()[number - group.firstShard()], shard);
         }
         Path log = ReplicaFolder.logOfShardsIn(folder);
         long committed = CommitMark.of(log);
@@ -159,7 +162,8 @@ public final class ForgottenReplica {
                 wasGivenUp || committed == CommitMark.NONE ? logged : Holdings.in(folder, group.id(), committed),
                 flaws,
                 ids,
-                Files.exists(folder.resolve(ReplicaFolder.Mark.SERVED_TO_THE_END.name())));
+                Files.exists(folder.resolve(ReplicaFolder.Mark.SERVED_TO_THE_END.name())),
+                Optional.of(seal));
     }
 
     private static void addIds(ShardStore store, Path folder, ShardStore.Settings settings, Map<String, Integer> ids)

@@ -184,6 +184,7 @@ public sealed interface Command {
                     .ignoringMalformedAs(mayAddIgnoreMalformed ? fields : List.of())
                     .with(new Mapping(fields, dynamic, meta, 0, 0, alwaysDynamic, templates));
             IndexRules.checkFields(mapping);
+            IndexRules.checkFieldsOfFollower(old.withMapping(mapping), state);
             return TableName.requireDistinct(state.withIndex(old.withMapping(mapping)), Set.of(index));
         }
     }
@@ -630,7 +631,11 @@ public sealed interface Command {
             ClusterState next = change.applyTo(state);
             if (change instanceof ReshapeChange.Begin begin) {
                 IndexRules.checkFields(begin.follower().mapping());
+                IndexRules.checkFieldsOfFollower(
+                        next.requireIndex(begin.follower().name()), next);
                 IndexRules.checkRoom(next, begin.follower());
+            } else if (change instanceof ReshapeChange.Switch step) {
+                IndexRules.checkFieldsOfFollower(state.requireIndex(step.index()), state);
             }
             return next;
         }

@@ -2,6 +2,7 @@ package io.cutline.cluster.meta;
 
 import io.cutline.metadata.ClusterState;
 import io.cutline.metadata.Doubt;
+import io.cutline.metadata.Followers;
 import java.util.List;
 import java.util.Optional;
 
@@ -100,8 +101,11 @@ final class Continuity {
         return rollCall.heldBack(state, replica.doubtfulGroups().epochs(nowNanos)).stream()
                 .map(index -> Doubt.fatal(
                         ("index [%s] may once have been open, and nodes %s may have writes to it. Start them. "
-                                        + "To go on without them, run: cutline admin accept-data-loss %s")
-                                .formatted(index.name(), rollCall.unheard(state), index.name())))
+                                        + "To go on without them, run: %s")
+                                .formatted(
+                                        index.name(),
+                                        rollCall.unheard(state),
+                                        Followers.overrideFor(index.name(), state))))
                 .toList();
     }
 }

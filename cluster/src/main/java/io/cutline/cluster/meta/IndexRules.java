@@ -5,6 +5,7 @@ import io.cutline.core.ErrorCode;
 import io.cutline.core.data.FieldOption;
 import io.cutline.core.data.Mapping;
 import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.Followers;
 import io.cutline.metadata.IndexInfo;
 import io.cutline.metadata.NodeInfo;
 import io.cutline.metadata.NodeTraits;
@@ -64,6 +65,17 @@ public final class IndexRules {
                     Mapping.MAX_FIELDS,
                     " fields, not ",
                     Math.max(mapping.fields().size(), mapping.dynamic().size()));
+        }
+    }
+
+    /** A follower gains its holder's fields beside its own sub-fields. Replayed entries of wire level 9 must not be refused for that. */
+    static void checkFieldsOfFollower(IndexInfo holder, ClusterState state) {
+        if (holder.reshape().flatMap(reshape -> reshape.terms().changedFields()).isPresent()) {
+            try {
+                checkFields(Followers.upToDate(holder, state).mapping());
+            } catch (CutlineException e) {
+                throw e.code().error(e.getMessage(), ", counting those that only the hidden index of its reshape has");
+            }
         }
     }
 

@@ -9,6 +9,7 @@ import io.cutline.cluster.disk.ReplicaFolder.Mark;
 import io.cutline.cluster.meta.Command;
 import io.cutline.cluster.meta.MetadataClient;
 import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.Followers;
 import io.cutline.metadata.GroupInfo;
 import io.cutline.metadata.Holder;
 import io.cutline.metadata.IndexInfo;
@@ -118,13 +119,13 @@ public final class StartCheck {
         }
         return Optional.of(
                 ("it is the only replica, and did not stop cleanly. The silent nodes %s may know of writes that this disk lacks. "
-                                + "Start them. To go on without their word, run: cutline admin accept-data-loss %s")
-                        .formatted(
-                                awaited.get(),
-                                metadata.state()
-                                        .indexOf(group)
-                                        .map(IndexInfo::name)
-                                        .orElse("")));
+                                + "Start them. To go on without their word, run: %s")
+                        .formatted(awaited.get(), overrideFor(group)));
+    }
+
+    private String overrideFor(UUID group) {
+        ClusterState state = metadata.state();
+        return Followers.overrideFor(state.indexOf(group).map(IndexInfo::name).orElse(""), state);
     }
 
     /** The next epoch, which only an operator begins, ends the doubt. */
@@ -157,13 +158,8 @@ public final class StartCheck {
                 : "last served at " + note.address()
                         + (note.address().equals(self.transport()) ? " from another machine, volume or folder" : "")
                         + ", so this disk may be a copy that lacks later writes. Start the original there";
-        return "it may be the only replica, and %s. To go on with this disk, run: cutline admin accept-data-loss %s"
-                .formatted(
-                        why,
-                        metadata.state()
-                                .indexOf(note.group())
-                                .map(IndexInfo::name)
-                                .orElse(""));
+        return "it may be the only replica, and %s. To go on with this disk, run: %s"
+                .formatted(why, overrideFor(note.group()));
     }
 
     /** The files of a closed replica stay as they are, so they are not read again for a note that they did not match. */

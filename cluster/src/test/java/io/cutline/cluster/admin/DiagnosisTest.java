@@ -3,6 +3,7 @@ package io.cutline.cluster.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.cluster.disk.DiskRoom;
+import io.cutline.cluster.meta.Command;
 import io.cutline.cluster.recovery.ReplicaCalls.NodeReport;
 import io.cutline.cluster.recovery.ReplicaReport;
 import io.cutline.core.data.Mapping;
@@ -14,6 +15,8 @@ import io.cutline.metadata.IndexInfo;
 import io.cutline.metadata.IndexSettings;
 import io.cutline.metadata.NodeInfo;
 import io.cutline.metadata.NodeTraits;
+import io.cutline.metadata.Reshape;
+import io.cutline.metadata.ReshapeChange;
 import io.cutline.raft.RaftReplica;
 import java.util.List;
 import java.util.Map;
@@ -61,6 +64,25 @@ class DiagnosisTest {
         holds("n2", 1, HOSTS);
         nodes.put("n0", nodes.get("n0").asDown());
         assertThat(problems()).contains("index [orders] waits for [n0]", "cutline admin accept-data-loss orders");
+    }
+
+    @Test
+    void theWayOutForAHiddenIndexIsToEndItsReshape() {
+        holds("n1", 1, HOSTS);
+        holds("n2", 1, HOSTS);
+        nodes.put("n0", nodes.get("n0").asDown());
+        IndexInfo holder = state().requireIndex("others");
+        var follower = new IndexInfo(
+                "others", new UUID(2, 2), 0, true, new IndexSettings(1, 0, 1), Mapping.EMPTY, List.of(GROUP));
+        ClusterState reshaping = new ReshapeChange.Begin(follower, new Reshape.Terms(holder.uuid(), 0, 1000), true)
+                .applyTo(state().withoutIndex("orders"));
+        ClusterState stopped = new Command.AcceptLoss("others", List.of(), List.of()).applyTo(reshaping);
+
+        assertThat(Diagnosis.of(new Survey(reshaping, true, reports)).problems())
+                .anyMatch(problem -> problem.endsWith("run: DELETE /others/_reshape"))
+                .noneMatch(problem -> problem.contains("accept-data-loss _reshape"));
+        assertThat(Diagnosis.of(new Survey(stopped, true, reports)).problems())
+                .anyMatch(problem -> problem.endsWith("run: DELETE /others/_reshape?force=true"));
     }
 
     @Test

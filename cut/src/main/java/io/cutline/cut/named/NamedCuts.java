@@ -8,6 +8,7 @@ import io.cutline.cut.Cuts;
 import io.cutline.metadata.ClientPresence;
 import io.cutline.metadata.ClusterState;
 import io.cutline.metadata.CutChange;
+import io.cutline.metadata.Followers;
 import io.cutline.metadata.IndexInfo;
 import io.cutline.metadata.NamedCut;
 import io.cutline.shard.Pins;
@@ -99,6 +100,11 @@ public final class NamedCuts {
 
     /** Comes before an index is deleted. The metadata refuses that for the cuts that it lists, so this sees that it lacks none. */
     public CompletableFuture<Void> findThoseOf(String index) {
+        return findThoseOf(index, false);
+    }
+
+    /** @param forced goes on even if none of its shards answers. That is for a hidden index, whose loss cannot be accepted */
+    public CompletableFuture<Void> findThoseOf(String index, boolean forced) {
         return host.sync()
                 .thenCompose(state -> recover(state, SWEEPS_FOR_A_REQUEST))
                 .thenAccept(found -> {
@@ -109,14 +115,15 @@ public final class NamedCuts {
                                 index,
                                 "] is in a named cut that the metadata has forgotten. ",
                                 "It is listed again, and can be deleted, once all shards have leaders");
-                    } else if (found.filter(survey -> survey.heardNothingOf(index))
+                    } else if (found.filter(survey -> !forced && survey.heardNothingOf(index))
                             .isPresent()) {
                         throw ErrorCode.UNAVAILABLE.error(
                                 "index [",
                                 index,
                                 "] may be in a named cut that the metadata has forgotten, and none of its shards answers. ",
-                                "Start its nodes, or first run: cutline admin accept-data-loss ",
-                                index);
+                                Followers.isHidden(index)
+                                        ? "Start its nodes, or add ?force=true"
+                                        : "Start its nodes, or first run: cutline admin accept-data-loss " + index);
                     }
                 });
     }

@@ -44,7 +44,8 @@ final class ReshapeCommand implements Callable<Integer> {
     @Option(
             names = "--type",
             paramLabel = "FIELD=TYPE",
-            description = "A field's new type, with no options. It may be repeated.")
+            description =
+                    "A field's new type. It keeps its sub-fields, and the options that the type takes. It may be repeated.")
     Map<String, String> types = new LinkedHashMap<>();
 
     @Option(names = "--revert", description = "Goes back to the old index, with every write since.")
@@ -53,15 +54,22 @@ final class ReshapeCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         RestClient rest = new RestClient(admin.http);
-        String path = "/" + UrlEscapers.urlPathSegmentEscaper().escape(index) + "/_reshape";
+        String named = "/" + UrlEscapers.urlPathSegmentEscaper().escape(index);
+        String path = named + "/_reshape";
         ObjectNode body = Json.object();
         shards.ifPresent(count -> body.withObjectProperty("settings").put("number_of_shards", count));
         groups.ifPresent(count -> body.withObjectProperty("settings").put("number_of_groups", count));
-        types.forEach((field, type) ->
-                body.withObject("/mappings/properties").putObject(field).put("type", type));
-        if (reverts && !body.isEmpty()) {
+        if (reverts && !(body.isEmpty() && types.isEmpty())) {
             throw new IllegalArgumentException("--revert takes no other option");
-        } else if (reverts || !body.isEmpty()) {
+        } else if (!types.isEmpty()) {
+            JsonNode described = rest.require("GET", named + "/_mapping", TIMEOUT, JsonNode::isObject);
+            if (!described.has(index)) {
+                throw new IllegalArgumentException("[" + index + "] is no index's own name");
+            }
+            body.putObject("mappings")
+                    .set("properties", RetypedFields.of(described.path(index).path("mappings"), types));
+        }
+        if (reverts || !body.isEmpty()) {
             rest.require(
                     "POST",
                     reverts ? path + "/_revert" : path,

@@ -6,6 +6,7 @@ import io.cutline.cluster.meta.Command;
 import io.cutline.cluster.write.FeedCalls;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Mapping;
+import io.cutline.core.wire.WireLevel;
 import io.cutline.cut.CutLease;
 import io.cutline.cut.Cuts;
 import io.cutline.cut.ReadView;
@@ -19,6 +20,7 @@ import io.cutline.shard.document.RereadDates;
 import io.cutline.shard.feed.Change;
 import io.cutline.shard.feed.ChangePage;
 import io.cutline.shard.feed.FeedPosition;
+import io.cutline.shard.feed.KeptDeletes;
 import io.cutline.shard.feed.RowDigest;
 import io.cutline.shard.feed.ShardStanding;
 import java.time.Duration;
@@ -40,7 +42,9 @@ import org.slf4j.LoggerFactory;
 
 /** The cluster, for one driver. */
 final class ClusterReshapeHost implements ReshapeHost {
-    static final String FEED = "cutline.reshape";
+    /** That of a reshape which began at wire level 9. */
+    private static final String EARLIER_FEED = "cutline.reshape";
+
     private static final Logger LOG = LoggerFactory.getLogger(ClusterReshapeHost.class);
     private static final int CHANGES_IN_A_PAGE = 50_000;
 
@@ -71,6 +75,11 @@ final class ClusterReshapeHost implements ReshapeHost {
     @Override
     public ClusterState state() {
         return node.catalog().state();
+    }
+
+    @Override
+    public ClusterState sync() {
+        return node.catalog().sync().join();
     }
 
     @Override
@@ -125,7 +134,8 @@ final class ClusterReshapeHost implements ReshapeHost {
                 .isEmpty()) {
             earlierDates = Optional.of(earlierDatesOf(index, seqNos));
         }
-        return feed.readThrough(index, from, seqNos, Optional.of(FEED).filter(_ -> holdsDeletes), CHANGES_IN_A_PAGE);
+        return feed.readThrough(
+                index, from, seqNos, Optional.of(feedOf(index)).filter(_ -> holdsDeletes), CHANGES_IN_A_PAGE);
     }
 
     private EarlierDates earlierDatesOf(IndexInfo index, long[] seqNos) {
@@ -159,7 +169,17 @@ final class ClusterReshapeHost implements ReshapeHost {
 
     @Override
     public void releaseDeletes(IndexInfo index) {
-        feed.release(index, FEED);
+        feed.release(index, feedOf(index));
+    }
+
+    private static String feedOf(IndexInfo holder) {
+        return holder.reshape()
+                                .filter(reshape ->
+                                        reshape.terms().changedFields().isEmpty())
+                                .isEmpty()
+                        && WireLevel.allows(10)
+                ? KeptDeletes.OF_A_RESHAPE
+                : EARLIER_FEED;
     }
 
     @Override

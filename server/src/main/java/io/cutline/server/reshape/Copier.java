@@ -1,6 +1,8 @@
 package io.cutline.server.reshape;
 
 import io.cutline.core.ErrorCode;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.Followers;
 import io.cutline.metadata.IndexInfo;
 import io.cutline.metadata.Reshape;
 import io.cutline.server.feed.FeedCursor;
@@ -65,11 +67,32 @@ final class Copier {
      *
      * @param seqNos none below those of an earlier call
      */
-    boolean copyPage(IndexInfo holder, IndexInfo follower, long turn, long[] seqNos) {
+    boolean copyPage(IndexInfo holder, long turn, long[] seqNos) {
         cursor.requireFits(holder);
         long page = ++pages;
         List<ChangePage.Read> read = host.read(holder, cursor.shards(), seqNos, saved.equals(position()));
+        if (read.stream().anyMatch(each -> !each.changes().isEmpty())) {
+            // A shard takes a dynamic field to be as old as its first value, so no copy may come before its fields.
+            ClusterState state = host.sync();
+            IndexInfo now = state.index(holder.name())
+                    .filter(named -> named.reshape()
+                            .filter(reshape -> reshape.turn() == turn)
+                            .isPresent())
+                    .orElseThrow(ReshapeDriver::deposed);
+            write(read, now, Followers.upToDate(now, state), turn, page);
+        }
+        cursor = new FeedCursor(
+                holder.uuid(),
+                holder.epoch(),
+                0,
+                read.stream().map(ChangePage.Read::next).toList());
+        return IntStream.range(0, seqNos.length)
+                .allMatch(shard -> cursor.shards().get(shard).afterSeqNo() == seqNos[shard]);
+    }
+
+    private void write(List<ChangePage.Read> read, IndexInfo holder, IndexInfo follower, long turn, long page) {
         List<Write> copies = new ArrayList<>();
+        ChangedValues changedValues = new ChangedValues(holder.mapping(), follower.mapping(), keepingValues(holder));
         Map<String, String> drifting = new HashMap<>();
         NewDates newDates = new NewDates(holder.mapping(), follower.mapping());
         for (int shard = 0; shard < read.size(); shard++) {
@@ -78,10 +101,12 @@ final class Copier {
                 drifting.remove(change.id());
                 host.describeDrift(holder, shard, change)
                         .or(() -> change.source().flatMap(newDates::refusalOf).map(Copier::shortened))
+                        .or(() ->
+                                change.source().flatMap(changedValues::firstIn).map(Copier::shortened))
                         .ifPresent(why -> drifting.put(change.id(), why));
             }
         }
-        List<WriteResult> results = copies.isEmpty() ? List.of() : host.write(follower, copies);
+        List<WriteResult> results = host.write(follower, copies);
         for (WriteResult result : results) {
             if (result.invitesResend() && result instanceof WriteResult.Failed(ErrorCode code, String reason)) {
                 throw code.error(reason);
@@ -94,14 +119,16 @@ final class Copier {
                 misfits.remove(copies.get(place).id());
             }
         }
-        misfits.putAll(drifting);
-        cursor = new FeedCursor(
-                holder.uuid(),
-                holder.epoch(),
-                0,
-                read.stream().map(ChangePage.Read::next).toList());
-        return IntStream.range(0, seqNos.length)
-                .allMatch(shard -> cursor.shards().get(shard).afterSeqNo() == seqNos[shard]);
+        drifting.forEach(misfits::putIfAbsent);
+    }
+
+    /** None on the way back, which asks for the values of the old definitions. */
+    private static List<String> keepingValues(IndexInfo holder) {
+        Reshape.Terms terms = holder.reshape().orElseThrow().terms();
+        return terms.changedFields()
+                .filter(_ -> holder.uuid().equals(terms.original()))
+                .map(Reshape.ChangedFields::keepingValues)
+                .orElse(List.of());
     }
 
     static String shortened(String text) {

@@ -1,5 +1,6 @@
 package io.cutline.server.reshape;
 
+import io.cutline.cluster.meta.IndexRules;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.metadata.ClusterState;
@@ -9,6 +10,7 @@ import io.cutline.metadata.Reshape;
 import io.cutline.metadata.Reshape.Progress;
 import io.cutline.metadata.Reshape.Stage;
 import io.cutline.metadata.ReshapeChange;
+import io.cutline.metadata.Tenure;
 import io.cutline.plan.algebra.Lists;
 import io.cutline.shard.feed.RowDigest;
 import io.cutline.shard.feed.ShardStanding;
@@ -90,8 +92,7 @@ final class ReshapeDriver {
         ClusterState state = host.state();
         return state.index(name)
                 .flatMap(holder -> holder.reshape()
-                        .map(reshape -> new Sight(
-                                state, holder, Followers.of(holder, state).orElseThrow(), reshape)));
+                        .map(reshape -> new Sight(state, holder, Followers.upToDate(holder, state), reshape)));
     }
 
     private Duration step(Sight sight) {
@@ -154,12 +155,7 @@ final class ReshapeDriver {
         boolean isWhole = copyPage(sight, numbers(present));
         long tookNanos = host.nanoTime() - startNanos;
         boolean fits = copier.orElseThrow().misfits().isEmpty();
-        Stage next = switch (reshape.stage()) {
-            case COPYING -> isWhole ? Stage.CHECKING : Stage.COPYING;
-            case CHECKING -> isWhole && fits && passesCheck(sight) ? Stage.WARMING : Stage.CHECKING;
-            case WARMING -> isWarm(sight) ? Stage.READY : Stage.WARMING;
-            default -> reshape.stage();
-        };
+        Stage next = nextStage(sight, isWhole, fits);
         if (next == Stage.READY
                 && reshape.stage() == next
                 && isWhole
@@ -172,7 +168,7 @@ final class ReshapeDriver {
             }
             return FOLLOW_EVERY;
         }
-        if (isOverdue(reshape)) {
+        if (isOverdue(reshape) && next == Stage.KEEPING) {
             retire(sight);
         } else {
             saveIfDue(sight, next);
@@ -180,10 +176,25 @@ final class ReshapeDriver {
         return isWhole && next == reshape.stage() ? FOLLOW_EVERY : Duration.ZERO;
     }
 
+    /** A request may come between this look and its step, so any stage can be the wrong one for what is wanted. */
+    private Stage nextStage(Sight sight, boolean isWhole, boolean fits) {
+        boolean hasSwitched = sight.follower().namedIn() != Tenure.NEVER;
+        if (hasSwitched && sight.reshape().wanted().equals(sight.holder().uuid())) {
+            return Stage.KEEPING;
+        }
+        return switch (sight.reshape().stage()) {
+            case KEEPING -> Stage.COPYING;
+            case COPYING -> isWhole ? Stage.CHECKING : Stage.COPYING;
+            case CHECKING -> isWhole && fits && passesCheck(sight) ? Stage.WARMING : Stage.CHECKING;
+            case WARMING -> isWarm(sight) ? Stage.READY : Stage.WARMING;
+            default -> sight.reshape().stage();
+        };
+    }
+
     private boolean copyPage(Sight sight, long[] seqNos) {
         boolean isWhole;
         try {
-            isWhole = copier.orElseThrow().copyPage(sight.holder(), sight.follower(), turn, seqNos);
+            isWhole = copier.orElseThrow().copyPage(sight.holder(), turn, seqNos);
         } catch (CutlineException | CompletionException e) {
             if (CutlineException.of(e).code() == ErrorCode.CUT_DOES_NOT_COVER) {
                 throw new Hopeless("the copy fell so far behind that it has missed deletes");
@@ -236,7 +247,10 @@ final class ReshapeDriver {
     private void requireFitToSeal(Sight sight, long pageNanos) {
         requireAllReplicas(sight.holder(), sight.state());
         requireAllReplicas(sight.follower(), sight.state());
-        ReshapeChange.requireReplaceable(sight.holder(), sight.follower(), sight.state());
+        requireAsManyReplicas(sight.holder(), sight.follower());
+        IndexRules.checkFields(sight.follower().mapping());
+        ReshapeChange.requireReplaceable(
+                sight.holder(), sight.follower(), sight.reshape().terms(), sight.state());
         if (PAGES_IN_A_PAUSE * Duration.ofNanos(pageNanos).toMillis()
                 > sight.reshape().terms().pauseMillis()) {
             throw ErrorCode.UNAVAILABLE.error("the last changes take too long to copy for a switch within max_pause");
@@ -247,6 +261,24 @@ final class ReshapeDriver {
         if (!index.groups().stream().flatMap(group -> group.members().stream()).allMatch(state::isUp)) {
             throw ErrorCode.UNAVAILABLE.error("it waits for a node that is down, or for its replicas to be rebuilt");
         }
+    }
+
+    /** The numbers differ only in a reshape that began at wire level 9. */
+    private static void requireAsManyReplicas(IndexInfo holder, IndexInfo follower) {
+        if (follower.settings().replicas() != holder.settings().replicas()) {
+            throw ErrorCode.VERSION_CONFLICT.error(
+                    "the hidden index has missed a change of number_of_replicas: set that again");
+        } else if (fewestVoters(follower)
+                < Math.min(fewestVoters(holder), holder.settings().voters())) {
+            throw ErrorCode.UNAVAILABLE.error("it waits for the hidden index to have as many replicas as the other");
+        }
+    }
+
+    private static int fewestVoters(IndexInfo index) {
+        return index.groups().stream()
+                .mapToInt(group -> group.members().size())
+                .min()
+                .orElseThrow();
     }
 
     private void attemptSwitch(Sight sight) {
@@ -301,11 +333,26 @@ final class ReshapeDriver {
 
     /** An index is opened only once it has every write, so the one that was opened last has them all. Late orders are shut out first. */
     private void recover(Sight sight) {
-        long follower = lastOpened(sight.follower());
-        long holder = Math.max(
-                lastOpened(sight.holder()), sight.holder().tenureSoFar().openTurn());
-        turn = host.change(new ReshapeChange.Recover(name, turn, follower > holder));
+        turn = host.change(new ReshapeChange.Recover(name, turn, wasFollowerOpenLast(sight)));
         look().ifPresent(now -> open(now.holder()));
+    }
+
+    /** A follower that is still open has not given the name back, so it will do without the holder, which may have been deleted. */
+    private boolean wasFollowerOpenLast(Sight sight) {
+        long known = sight.holder().tenureSoFar().openTurn();
+        boolean isOpen = host.survey(sight.follower()).stream()
+                .map(ShardStanding::seal)
+                .anyMatch(seal -> !seal.isClosed() && seal.openedIn() > known);
+        long holder;
+        try {
+            holder = Math.max(lastOpened(sight.holder()), known);
+        } catch (CutlineException | CompletionException e) {
+            if (isOpen) {
+                return true;
+            }
+            throw e;
+        }
+        return lastOpened(sight.follower()) > holder;
     }
 
     private long lastOpened(IndexInfo index) {
@@ -342,7 +389,7 @@ final class ReshapeDriver {
         boolean isUrgent = next != sight.reshape().stage() || !own.misfits().equals(saved.misfits());
         boolean hasNews = !own.position().equals(saved.position())
                 || !saved.problem().isEmpty()
-                || sight.holder().mapping().isNewerThan(sight.follower().mapping());
+                || !Followers.of(sight.holder(), sight.state()).orElseThrow().equals(sight.follower());
         if (isUrgent || (hasNews && host.nanoTime() - saveDueNanos >= 0)) {
             long copied = count(host.survey(sight.follower()));
             save(sight, next, new Progress(own.position(), own.misfits(), documents, copied, ""));
@@ -391,8 +438,12 @@ final class ReshapeDriver {
 
     private static void require(boolean isStillItsTurn) {
         if (!isStillItsTurn) {
-            throw ErrorCode.UNAVAILABLE.error("the step took too long, and will be tried again");
+            throw deposed();
         }
+    }
+
+    static CutlineException deposed() {
+        return ErrorCode.UNAVAILABLE.error("the step took too long, and will be tried again");
     }
 
     private static long[] numbers(List<ShardStanding> shards) {

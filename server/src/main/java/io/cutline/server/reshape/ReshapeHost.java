@@ -20,6 +20,9 @@ import java.util.function.Consumer;
 interface ReshapeHost {
     ClusterState state();
 
+    /** A state that has every change which was acknowledged before this call. */
+    ClusterState sync();
+
     long nanoTime();
 
     /** Runs it on another thread, whatever the driver's is doing by then. */

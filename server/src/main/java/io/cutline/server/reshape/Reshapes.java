@@ -7,6 +7,8 @@ import io.cutline.cluster.meta.Era;
 import io.cutline.cluster.meta.IndexRules;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.access.Caller;
+import io.cutline.core.access.Right;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.knob.Knob;
 import io.cutline.core.wire.WireLevel;
@@ -17,6 +19,7 @@ import io.cutline.metadata.IndexInfo;
 import io.cutline.metadata.IndexSettings;
 import io.cutline.metadata.Reshape;
 import io.cutline.metadata.ReshapeChange;
+import io.cutline.metadata.SavedViews;
 import io.cutline.sql.session.SqlService;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -26,6 +29,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -90,15 +94,20 @@ public final class Reshapes implements AutoCloseable {
         return new ClusterReshapeHost(node, cuts, warmer);
     }
 
-    public static void requireFinishedUpgrade() {
-        if (!WireLevel.allows(9)) {
+    public static void requireFinishedUpgrade(int level) {
+        if (!WireLevel.allows(level)) {
             throw ErrorCode.UNSUPPORTED.error("a reshape needs a finished upgrade: cutline admin finish-upgrade");
         }
     }
 
     /** The change that would begin one. Throws whatever that would be refused for now. */
     public ReshapeChange.Begin plan(
-            IndexInfo holder, IndexSettings settings, Mapping mapping, Reshape.Terms terms, boolean switches) {
+            IndexInfo holder,
+            IndexSettings settings,
+            Mapping mapping,
+            Reshape.Terms terms,
+            boolean switches,
+            Caller caller) {
         ClusterState state = node.catalog().state();
         IndexInfo follower = new IndexInfo(
                 holder.name(),
@@ -108,6 +117,13 @@ public final class Reshapes implements AutoCloseable {
                 settings,
                 mapping,
                 node.admin().place(state, settings));
+        Supplier<Set<String>> hidden = () -> SavedViews.hiddenFrom(state, index -> caller.may(Right.READ, index));
+        ReshapeChange.requireNoViewInTheWay(
+                state.requireIndex(holder.name()),
+                follower,
+                terms,
+                state,
+                view -> !hidden.get().contains(view));
         var begin = new ReshapeChange.Begin(follower, terms, switches);
         new Command.ChangeReshape(begin).applyTo(state);
         IndexRules.checkRoomForGroups(state, follower);
@@ -147,7 +163,7 @@ public final class Reshapes implements AutoCloseable {
         submit(discard).current(holder).ifPresent(kept -> {
             try {
                 host.setSeal(kept, kept.tenureSoFar().openTurn(), false);
-                host.releaseDeletes(kept);
+                host.releaseDeletes(holder);
             } catch (CutlineException | CompletionException e) {
                 LOG.debug(
                         "A writer will lift any seal of index [{}], and its hold on deletes will lapse",

@@ -77,6 +77,9 @@ final class MappingJson {
     /** Likewise, for {@link FieldOption#EMPTY_TAKES_NULL_VALUE}. */
     static final String EMPTY_TAKES_NULL_VALUE = "empty_takes_null_value";
 
+    /** False in a sub-field that is an array while its parent is not, or the reverse. A reshape at wire level 9 could leave one. */
+    private static final String ARRAY_AS_PARENT = "array_as_parent";
+
     /** False where documents may be older than {@code dynamic}. A request states it for documents that were copied in. */
     private static final String ALWAYS_DYNAMIC = "always_dynamic";
 
@@ -234,6 +237,9 @@ final class MappingJson {
         }
         Map<FieldOption, String> options = new EnumMap<>(FieldOption.class);
         options.putAll(inherited);
+        if (definition.has(ARRAY_AS_PARENT) && !flag(definition, ARRAY_AS_PARENT, name)) {
+            options.remove(FieldOption.ARRAY);
+        }
         for (FieldOption option : List.of(FieldOption.COERCE, FieldOption.COERCE_WITH_LOSS)) {
             boolean unsaid =
                     existing.field(name).map(known -> known.has(option)).orElse(option == FieldOption.COERCE);
@@ -278,11 +284,15 @@ final class MappingJson {
         boolean fits = true;
         switch (key) {
             case "type", "fields", "coerce", EMPTY_TAKES_NULL_VALUE -> {}
+            case ARRAY_AS_PARENT -> fits = options.containsKey(FieldOption.SUB_FIELD);
             case BY_DIGITS -> fits = type == FieldType.SCALED_FLOAT;
             case "meta" -> {
                 ObjectNode meta = Json.asObject(value, "meta");
                 boolean array = meta.has("array") && flag(meta, "array", name);
-                fits = !array || !options.containsKey(FieldOption.SUB_FIELD) || options.containsKey(FieldOption.ARRAY);
+                fits = !array
+                        || !options.containsKey(FieldOption.SUB_FIELD)
+                        || options.containsKey(FieldOption.ARRAY)
+                        || (definition.has(ARRAY_AS_PARENT) && !flag(definition, ARRAY_AS_PARENT, name));
                 set(options, FieldOption.ARRAY, array);
             }
             case "ignore_malformed" -> set(options, FieldOption.IGNORE_MALFORMED, flag(definition, key, name));
@@ -382,11 +392,16 @@ final class MappingJson {
         });
         for (Mapping.Field field : mapping.fields()) {
             ObjectNode node = nodeAt(root, field.path());
+            boolean isUnlikeParent = false;
             if (field.has(FieldOption.SUB_FIELD)) {
+                isUnlikeParent = node.has("meta") != field.has(FieldOption.ARRAY);
                 node = node.withObjectProperty("fields")
                         .putObject(field.name().substring(field.path().length() + 1));
             }
             render(field, node.put("type", name(field.type())));
+            if (isUnlikeParent) {
+                node.put(ARRAY_AS_PARENT, false);
+            }
         }
         return root;
     }

@@ -52,7 +52,7 @@ public record ReshapeEndpoints(MetadataView catalog, Reshapes reshapes, NamedCut
     }
 
     private IndexInfo named(Request request) {
-        Reshapes.requireFinishedUpgrade();
+        Reshapes.requireFinishedUpgrade(9);
         return named(request, catalog.syncWhileLeased().join());
     }
 
@@ -66,17 +66,19 @@ public record ReshapeEndpoints(MetadataView catalog, Reshapes reshapes, NamedCut
 
     private Reply begin(Request request) {
         boolean waits = request.flag(WAIT);
-        IndexInfo index = named(request);
-        ReshapeRequest asked = ReshapeRequest.of(request.json(), index);
+        Reshapes.requireFinishedUpgrade(10);
+        String hidden = Followers.otherName(named(request).name());
         // The copy of a reshape that has just ended still has its name.
         Stopwatch waited = Stopwatch.createStarted();
-        while (catalog.state().deletions().containsKey(Followers.otherName(index.name()))
+        while (catalog.state().deletions().containsKey(hidden)
                 && waited.elapsed().compareTo(WAIT_FOR_DELETION) < 0) {
             request.client().requirePresent();
             Uninterruptibles.sleepUninterruptibly(LOOK_EVERY);
         }
-        ReshapeChange.Begin begin =
-                reshapes.plan(index, asked.settings(), asked.mapping(), asked.terms(), asked.switches());
+        IndexInfo index = named(request);
+        ReshapeRequest asked = ReshapeRequest.of(request.json(), index);
+        ReshapeChange.Begin begin = reshapes.plan(
+                index, asked.settings(), asked.mapping(), asked.terms(), asked.switches(), request.caller());
         if (request.flag("dry_run")) {
             return Reply.of(
                     200, layoutOf(begin.follower()).put("acknowledged", false).put("dry_run", true));
@@ -150,7 +152,9 @@ public record ReshapeEndpoints(MetadataView catalog, Reshapes reshapes, NamedCut
     private Reply discard(Request request) {
         request.requireNoBody();
         IndexInfo index = named(request);
-        namedCuts.findThoseOf(Followers.otherName(index.name())).join();
+        namedCuts
+                .findThoseOf(Followers.otherName(index.name()), request.flag("force"))
+                .join();
         // Forcing gains nothing but a way out where the index cannot show that it has every write.
         // It is off because the hidden copy may then be the only one that has some. Use it once those are given up.
         // See journal/reshaping.md.

@@ -3,15 +3,11 @@ package io.cutline.server.rest;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutline.core.ErrorCode;
-import io.cutline.core.data.FieldOption;
-import io.cutline.core.data.FieldType;
 import io.cutline.core.data.Mapping;
 import io.cutline.metadata.IndexInfo;
 import io.cutline.metadata.IndexSettings;
 import io.cutline.metadata.Reshape;
-import io.cutline.plan.algebra.Lists;
 import io.cutline.server.http.Json;
-import io.cutline.shard.document.DocumentParser;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -40,10 +36,12 @@ record ReshapeRequest(IndexSettings settings, Mapping mapping, Reshape.Terms ter
         if (body.path("settings").isEmpty() && body.path("mappings").isEmpty()) {
             throw ErrorCode.BAD_REQUEST.error("a reshape needs [settings] or [mappings]");
         }
+        IndexSettings settings = settings(body.path("settings"), index.settings());
+        ReshapedMapping fields = ReshapedMapping.of(Json.asObject(body.path("mappings"), "mappings"), index.mapping());
         return new ReshapeRequest(
-                settings(body.path("settings"), index.settings()),
-                mapping(Json.asObject(body.path("mappings"), "mappings"), index.mapping()),
-                new Reshape.Terms(index.uuid(), keep.toMillis(), pause.toMillis()),
+                settings,
+                fields.mapping(),
+                new Reshape.Terms(index.uuid(), keep.toMillis(), pause.toMillis(), Optional.of(fields.changed())),
                 mode.equals("auto"));
     }
 
@@ -56,43 +54,5 @@ record ReshapeRequest(IndexSettings settings, Mapping mapping, Reshape.Terms ter
         IndexSettings asked = SettingsJson.parse(flat);
         int groups = flat.has(GROUPS) ? asked.groups() : Math.min(old.groups(), asked.shards());
         return new IndexSettings(asked.shards(), old.replicas(), old.maxTermsCount(), groups);
-    }
-
-    /** A field keeps its place, so {@code *} keeps its order. */
-    private static Mapping mapping(ObjectNode given, Mapping old) {
-        Json.allowOnly(given, "the mappings of a reshape", "properties");
-        Mapping asked = MappingJson.parse(
-                given, new Mapping(Lists.filter(old.fields(), field -> field.type() == FieldType.NESTED)));
-        if (!old.dynamic().entrySet().containsAll(asked.dynamic().entrySet())) {
-            throw ErrorCode.BAD_REQUEST.error("a reshape changes only fields. Change an object with PUT of _mapping");
-        }
-        for (Mapping.Field field : asked.fields()) {
-            Optional<Mapping.Field> known = old.field(field.name());
-            if (known.isEmpty() && !field.has(FieldOption.SUB_FIELD)) {
-                throw ErrorCode.BAD_REQUEST.error(
-                        "the index has no field [", field.name(), "]. Add it with PUT of _mapping");
-            } else if (known.filter(was -> (was.type() == FieldType.NESTED) != (field.type() == FieldType.NESTED))
-                    .isPresent()) {
-                throw ErrorCode.UNSUPPORTED.error("field [", field.name(), "] cannot become nested, or cease to be");
-            } else if (known.filter(
-                            was -> !was.equals(field) && was.asFirstMapped().equals(field))
-                    .isPresent()) {
-                // The hidden index gains whatever its holder has gained.
-                throw ErrorCode.UNSUPPORTED.error(
-                        "field [", field.name(), "] was given ignore_malformed later, and cannot lose only that");
-            }
-        }
-        List<Mapping.Field> fields =
-                Lists.map(old.fields(), field -> asked.field(field.name()).orElse(field));
-        Mapping changed = new Mapping(
-                fields,
-                old.dynamic(),
-                old.meta(),
-                old.keepDeletesMillis(),
-                old.revision(),
-                old.alwaysDynamic(),
-                old.templates(),
-                old.firstImportRound());
-        return new DocumentParser(changed.with(asked.fields())).mapping();
     }
 }

@@ -24,6 +24,11 @@ class ReshapeSimulationTest {
         assertThat(switches.sum()).isGreaterThan(2 * runs.sum());
     }
 
+    @Test
+    void theNameLeavesAnIndexWhoseDeletionWasForgotten() {
+        assertThat(new ReshapeWorld(1, Bug.NONE).recoversWithoutTheHolder()).isTrue();
+    }
+
     @ParameterizedTest
     @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "NONE")
     void aPlantedBugIsCaught(Bug bug) {

@@ -181,6 +181,20 @@ final class ReshapeWorld implements ReshapeHost {
         return switches;
     }
 
+    /** The metadata forgets a switch, and the deletion of the former index, which answers no more. Gives whether the name gets over that. */
+    boolean recoversWithoutTheHolder() {
+        isCalm = true;
+        ClusterState before = state;
+        List.copyOf(acknowledged.keySet()).forEach(id -> write(holder(), id, Optional.of("fits")));
+        settle();
+        write(holder(), "later", Optional.of("fits"));
+        state = before.withVersion(state.version() + 1000)
+                .withHistory(before.history().afterLoss(before.version(), before.version(), List.of()));
+        shards.remove(original.uuid());
+        settle();
+        return !holder().uuid().equals(original.uuid());
+    }
+
     private void settle() {
         ReshapeDriver driver = new ReshapeDriver(this, NAME);
         for (int i = 0; i < 60; i++) {
@@ -332,6 +346,13 @@ final class ReshapeWorld implements ReshapeHost {
     }
 
     @Override
+    public ClusterState sync() {
+        ClusterState newest = state;
+        goOn();
+        return newest;
+    }
+
+    @Override
     public long nanoTime() {
         return nanos;
     }
@@ -363,6 +384,9 @@ final class ReshapeWorld implements ReshapeHost {
 
     @Override
     public void setSeal(IndexInfo index, long turn, boolean closed) {
+        if (!shards.containsKey(index.uuid())) {
+            throw ErrorCode.UNAVAILABLE.error("no leader");
+        }
         var order = new Write.SetSeal(index.uuid(), turn, closed);
         send(shards.get(index.uuid()).stream()
                 .<Runnable>map(shard -> () -> shard.obey(order))

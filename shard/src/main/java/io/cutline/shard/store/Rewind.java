@@ -1,6 +1,7 @@
 package io.cutline.shard.store;
 
 import io.cutline.shard.codec.SegmentCodec;
+import io.cutline.shard.feed.Seal;
 import io.cutline.shard.numbering.Epochs;
 import io.cutline.shard.part.EarlierEntries;
 import io.cutline.shard.part.MappingHistory;
@@ -61,8 +62,8 @@ public final class Rewind {
         return commit;
     }
 
-    /** Changes the folder, durably. Only the segments that have later writes are written afresh. */
-    public static void to(long seqNo, Path folder) throws IOException {
+    /** Changes the folder, durably, and gives the seal that it had. Only the segments that have later writes are written afresh. */
+    public static Seal to(long seqNo, Path folder) throws IOException {
         try (Directory files = LuceneShardStore.map(folder)) {
             CommitData old =
                     reaching(seqNo, SegmentInfos.readLatestCommit(files).getUserData());
@@ -86,6 +87,7 @@ public final class Rewind {
             MappingHistory.Encoded history =
                     MappingHistory.decode(old.mappingHistory()).encode(seqNo);
             commit(files, trims, new CommitData(progress, seqNo, seqNo, sideTable, "", history, "", ""));
+            return was.seal();
         }
     }
 

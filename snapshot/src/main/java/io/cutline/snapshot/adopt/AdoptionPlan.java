@@ -74,6 +74,10 @@ public record AdoptionPlan(IndexSettings settings, Mapping mapping, int lastEpoc
                 .anyMatch(IndexInfo::lostWrites)) {
             doubts.add("the index was known to have lost writes");
         }
+        if (chosen.stream().map(Copy::replica).anyMatch(PreparedReplica::mayHaveFollowed)) {
+            doubts.addFirst(
+                    "it was hidden or sealed by a reshape, so the other index of that name may have writes that it lacks");
+        }
         Mapping mapping = mappingOf(chosen, doubts);
         return new AdoptionPlan(
                 settings, mapping, lastEpochOf(copies, definitions), new Adoption(parts, abridge(doubts)));

@@ -14,9 +14,7 @@ import io.cutline.metadata.OtherClocks;
 import io.cutline.metadata.SavedViews;
 import io.cutline.sql.parse.Token;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -84,20 +82,10 @@ record ReadableCatalog(MetadataView whole, Caller caller) implements MetadataVie
         if (state.views().isEmpty()) {
             return state;
         }
-        Map<String, Boolean> known = new HashMap<>();
-        Set<String> hidden = SavedViews.reading(
-                state,
-                source -> !source.isView() && !known.computeIfAbsent(source.name(), table -> mayRead(table, state)));
+        Set<String> hidden = SavedViews.hiddenFrom(state, index -> caller.may(Right.READ, index));
         return hidden.isEmpty()
                 ? state
                 : state.withViews(Maps.filterKeys(state.views(), view -> !hidden.contains(view)));
-    }
-
-    private boolean mayRead(String table, ClusterState state) {
-        List<IndexInfo> indices = SavedViews.indicesNamed(state, table);
-        return indices.isEmpty()
-                ? caller.may(Right.READ, table)
-                : indices.stream().allMatch(index -> caller.may(Right.READ, index.name()));
     }
 
     /** An alias that a hidden index shares is hidden too, or a part of it would pass for the whole. */

@@ -84,10 +84,15 @@ final class GrowingMapping {
             properties.putIfAbsent(field, definitions.get(field).deepCopy().without(LATER));
             if (!field.equals(name)) {
                 String sub = name.substring(field.length() + 1);
-                properties
-                        .withObjectProperty(field)
-                        .withObjectProperty("fields")
-                        .set(sub, definitions.get(field).path("fields").get(sub));
+                // It has none if there was no room for it.
+                definitions
+                        .get(field)
+                        .path("fields")
+                        .optional(sub)
+                        .ifPresent(own -> properties
+                                .withObjectProperty(field)
+                                .withObjectProperty("fields")
+                                .set(sub, own));
             }
         }
         if (!properties.isEmpty()) {

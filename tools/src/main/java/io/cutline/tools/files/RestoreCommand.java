@@ -27,7 +27,7 @@ import picocli.CommandLine.Parameters;
         name = "restore",
         description = {
             "Creates the indices of a backup, which must not exist, fills them, and reads them back to compare.",
-            "Exits with 1 if they are whole, but an alias, a view or a template could not be restored."
+            "Exits with 1 if they are whole, but an alias, a view, a template or a sub-field could not be restored."
         })
 public final class RestoreCommand implements Callable<Integer> {
     private static final String BEFORE = "before-level-8";
@@ -66,6 +66,7 @@ public final class RestoreCommand implements Callable<Integer> {
             throw new IllegalArgumentException(
                     "--written would have no effect: this backup says when its documents were written");
         }
+        boolean isWhole = true;
         for (Manifest.Index index : indices) {
             var remote = new RemoteIndex(options.node().rest(), index.name());
             int wireLevel = remote.wireLevel();
@@ -78,6 +79,12 @@ public final class RestoreCommand implements Callable<Integer> {
                 throw new IllegalStateException(index.name() + " exists, so nothing was restored");
             } else if (index.mappings() != null) {
                 SavedMappings.spellOut(index.mappings(), manifest);
+                for (String name : SavedMappings.dropExcessSubFields(index.mappings())) {
+                    System.err.printf(
+                            "%s does not get its sub-field %s back, since it has more than an index may%n",
+                            index.name(), name);
+                    isWhole = false;
+                }
             }
             if (manifest.leavesDatesOpen(index) && written.isEmpty()) {
                 new UnfiledDates(index, remote).requireUnambiguous(manifest, folder);
@@ -89,7 +96,7 @@ public final class RestoreCommand implements Callable<Integer> {
                 new IndexRestore(index, filesOf(index, manifest), folder, router, reader).run(manifest);
             }
         }
-        boolean isWhole = restoreAliases(indices);
+        isWhole &= restoreAliases(indices);
         if (manifest.views() != null) {
             isWhole &= Views.restore(
                     options.node().rest(),
