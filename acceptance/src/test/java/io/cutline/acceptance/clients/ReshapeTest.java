@@ -188,6 +188,18 @@ class ReshapeTest {
     }
 
     @Test
+    void soIsOneThatIsOlderThanItsField() {
+        rest.put("/older", "{}").require();
+        rest.put("/older/_doc/vague", "{\"n\": \"2024-01-06 10:00 IST\"}").require();
+        rest.put("/older/_mapping", """
+                        {"properties": {"n": {"type": "date", "format": "yyyy-MM-dd HH:mm z"}}}""").require();
+
+        assertThat(reshape("older", "?wait_for_completion", ONE_SHARD).body())
+                .contains("1 documents that do not fit", "[vague]");
+        rest.delete("/older").require();
+    }
+
+    @Test
     void aValueThatWouldChangeIsAMisfitUnlessThatIsAskedFor() {
         rest.put("/seconds", """
                         {"mappings": {"properties": {"n": {"type": "date", "format": "epoch_second"}}}}""").require();

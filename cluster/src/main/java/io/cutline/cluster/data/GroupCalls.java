@@ -175,10 +175,22 @@ public final class GroupCalls {
         /**
          * @param mostBytes for all the pages together
          * @param feed the follower's name, if it has one
+         * @param dates fields of which it asks whether they are late
          */
         @Since(9)
         @Tag(63)
-        record ReadChanges(List<PageRequest> shards, int mostBytes, Optional<String> feed) implements Operation {}
+        record ReadChanges(
+                List<PageRequest> shards,
+                int mostBytes,
+                Optional<String> feed,
+
+                @Since(value = 10, early = true) @Added(tag = 0, skippable = true)
+                List<Mapping.Field> dates)
+                implements Operation {
+            public ReadChanges(List<PageRequest> shards, int mostBytes, Optional<String> feed) {
+                this(shards, mostBytes, feed, List.of());
+            }
+        }
 
         @Since(9)
         @Tag(64)
@@ -288,10 +300,19 @@ public final class GroupCalls {
         @Tag(62)
         record FeedBegun(List<FeedPosition> shards) implements Result {}
 
-        /** @param dueToMove the shards on which the feed's hold should be logged again */
+        /**
+         * @param dueToMove the shards on which the feed's hold should be logged again
+         * @param lateDates the names of those that were asked about, and in which some shard guesses at no date
+         */
         @Since(9)
         @Tag(63)
-        record Changes(List<ChangePage> pages, List<Integer> dueToMove) implements Result {}
+        record Changes(
+                List<ChangePage> pages,
+                List<Integer> dueToMove,
+
+                @Since(value = 10, early = true) @Added(tag = 0, skippable = true)
+                List<String> lateDates)
+                implements Result {}
 
         @Since(9)
         @Tag(64)

@@ -3,6 +3,7 @@ package io.cutline.cluster.data;
 import io.cutline.cluster.data.GroupCalls.Operation;
 import io.cutline.cluster.data.GroupCalls.Result;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.data.Mapping;
 import io.cutline.core.memory.MemoryAccount;
 import io.cutline.shard.feed.Change;
 import io.cutline.shard.feed.ChangePage;
@@ -90,7 +91,12 @@ record GroupFeed(GroupFiles files, WriteGate gate) {
                 lapsing.add(request.shard());
             }
         }
-        return new Result.Changes(pages, lapsing);
+        List<String> lateDates = read.dates().stream()
+                .filter(field ->
+                        files.shards().stream().anyMatch(shard -> shard.feed().isLate(field)))
+                .map(Mapping.Field::name)
+                .toList();
+        return new Result.Changes(pages, lapsing, lateDates);
     }
 
     private final class Charges implements MemoryAccount {

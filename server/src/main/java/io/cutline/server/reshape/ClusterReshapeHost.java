@@ -13,6 +13,7 @@ import io.cutline.cut.ReadView;
 import io.cutline.metadata.ClusterState;
 import io.cutline.metadata.IndexInfo;
 import io.cutline.metadata.ReshapeChange;
+import io.cutline.plan.algebra.Lists;
 import io.cutline.server.feed.ChangeFeed;
 import io.cutline.shard.Write;
 import io.cutline.shard.WriteResult;
@@ -29,6 +30,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -61,8 +63,10 @@ final class ClusterReshapeHost implements ReshapeHost {
      * The rows that were written below wire level 8, and whose dates go by other zone rules than a copy's would.
      *
      * @param belowSeqNos by shard
+     * @param guessing the fields of dates that no shard has mapped late
      */
-    private record EarlierDates(UUID index, Mapping mapping, RereadDates reread, long[] belowSeqNos) {}
+    private record EarlierDates(
+            UUID index, Mapping mapping, RereadDates reread, long[] belowSeqNos, Mapping guessing) {}
 
     ClusterReshapeHost(ClusterNode node, Cuts cuts, FollowerWarmer warmer) {
         this.node = node;
@@ -148,7 +152,26 @@ final class ClusterReshapeHost implements ReshapeHost {
                     below,
                     shard -> Math.min(pages.get(shard).join().shippedZonesFrom().orElseThrow(), seqNos[shard] + 1));
         }
-        return new EarlierDates(index.uuid(), index.mapping(), new RereadDates(index.mapping()), below);
+        return new EarlierDates(
+                index.uuid(), index.mapping(), new RereadDates(index.mapping()), below, guessingIn(index));
+    }
+
+    private Mapping guessingIn(IndexInfo index) {
+        List<Mapping.Field> dates = Lists.filter(index.mapping().fields(), RereadDates::holdsDates);
+        var question = new Operation.ReadChanges(List.of(), 0, Optional.empty(), dates);
+        Set<String> late = index.groups().stream()
+                .filter(_ -> !dates.isEmpty())
+                .map(group -> calls.read(index, group, question))
+                .toList()
+                .stream()
+                .flatMap(call -> call.join().lateDates().stream())
+                .collect(Collectors.toSet());
+        return new Mapping(Lists.filter(dates, field -> !late.contains(field.name())));
+    }
+
+    @Override
+    public Mapping guessingFields() {
+        return earlierDates.orElseThrow().guessing();
     }
 
     @Override

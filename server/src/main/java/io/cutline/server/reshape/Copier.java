@@ -94,7 +94,7 @@ final class Copier {
         List<Write> copies = new ArrayList<>();
         ChangedValues changedValues = new ChangedValues(holder.mapping(), follower.mapping(), keepingValues(holder));
         Map<String, String> drifting = new HashMap<>();
-        NewDates newDates = new NewDates(holder.mapping(), follower.mapping());
+        NewDates newDates = new NewDates(host.guessingFields(), follower.mapping());
         for (int shard = 0; shard < read.size(); shard++) {
             for (Change change : read.get(shard).changes()) {
                 copies.add(new Write.Copy(change.id(), change.source(), change.version(), turn, page));

@@ -1,5 +1,6 @@
 package io.cutline.server.reshape;
 
+import io.cutline.core.data.Mapping;
 import io.cutline.metadata.ClusterState;
 import io.cutline.metadata.IndexInfo;
 import io.cutline.metadata.ReshapeChange;
@@ -45,6 +46,9 @@ interface ReshapeHost {
 
     /** Why a copy of a change that has just been read would have other values than it has in that shard, if so. */
     Optional<String> describeDrift(IndexInfo index, int shard, Change change);
+
+    /** The mapping of the index that has just been read, with only the fields in which it may have accepted an ambiguous date. */
+    Mapping guessingFields();
 
     List<WriteResult> write(IndexInfo index, List<Write> writes);
 

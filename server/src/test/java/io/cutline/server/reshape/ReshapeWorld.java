@@ -443,6 +443,11 @@ final class ReshapeWorld implements ReshapeHost {
     }
 
     @Override
+    public Mapping guessingFields() {
+        return Mapping.EMPTY;
+    }
+
+    @Override
     public List<WriteResult> write(IndexInfo index, List<Write> writes) {
         WriteResult[] results = new WriteResult[writes.size()];
         boolean isStrict = !index.uuid().equals(original.uuid());

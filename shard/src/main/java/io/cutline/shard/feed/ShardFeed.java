@@ -1,5 +1,6 @@
 package io.cutline.shard.feed;
 
+import io.cutline.core.data.Mapping;
 import io.cutline.core.memory.MemoryAccount;
 import java.io.IOException;
 
@@ -21,4 +22,7 @@ public interface ShardFeed {
     ChangePage read(PageRequest request, long mostBytes, MemoryAccount memory) throws IOException;
 
     KeptDeletes kept();
+
+    /** Whether a field of dates may be younger than some rows, so that an ambiguous date in it is a misfit. */
+    boolean isLate(Mapping.Field dates);
 }

@@ -2,6 +2,7 @@ package io.cutline.shard.store;
 
 import io.cutline.core.data.Batch;
 import io.cutline.core.data.Column;
+import io.cutline.core.data.Mapping;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.memory.MemoryAccount;
 import io.cutline.core.memory.Reservation;
@@ -45,6 +46,11 @@ record StoredFeed(LuceneShard shard, ShardState state, ColumnCache cache, Turns 
     @Override
     public KeptDeletes kept() {
         return state.progress().keptDeletes();
+    }
+
+    @Override
+    public boolean isLate(Mapping.Field dates) {
+        return state.progress().maxSeqNo() >= 0 && !shard.history().allowsGuesses(dates);
     }
 
     @Override
