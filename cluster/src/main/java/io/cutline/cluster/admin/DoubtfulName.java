@@ -39,11 +39,6 @@ record DoubtfulName(MetadataClient metadata, FeedCalls calls, Function<String, C
         CompletableFuture<Heard> asked = ask(follower);
         Heard ofHolder = ask(holder).get();
         Heard ofFollower = asked.get();
-        // A holder that is whole is better than a follower that is not, which it has followed.
-        if (!ofHolder.isWhole() && !ofFollower.isWhole()) {
-            acceptingLoss.apply(follower.name()).get();
-            ofFollower = ask(follower).get();
-        }
         if (ofFollower.isWhole()
                 && ofFollower.openedIn()
                         > Math.max(ofHolder.openedIn(), holder.tenureSoFar().openTurn())) {
