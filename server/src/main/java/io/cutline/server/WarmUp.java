@@ -118,19 +118,19 @@ final class WarmUp implements AutoCloseable {
         Samples samples = recent.samples();
         if (samples.traffic() > 0) {
             save(REPLAYING);
-            replay(cluster, samples.timeToBegin(), !ofOpenNodes.isEmpty(), samples.isQuiet() ? () -> {} : openEarly);
+            replay(cluster, samples, !ofOpenNodes.isEmpty(), samples.isQuiet() ? () -> {} : openEarly);
         }
     }
 
-    private void replay(ClusterNode cluster, Duration patience, boolean othersTakeClients, Runnable openEarly) {
+    private void replay(ClusterNode cluster, Samples samples, boolean othersTakeClients, Runnable openEarly) {
         long startNanos = thread.nanoTime();
         boolean joined = cluster.joined()
                 .thenApply(_ -> true)
-                .completeOnTimeout(false, patience.toMillis(), TimeUnit.MILLISECONDS)
+                .completeOnTimeout(false, samples.timeToBegin().toMillis(), TimeUnit.MILLISECONDS)
                 .join();
         var shards = new OwnShards(cluster, joinIndices);
         var opening = new Opening(startNanos, othersTakeClients, shards::areWarming, thread::nanoTime);
-        BooleanSupplier isReady = opening.watching(shards::areReady, openEarly);
+        BooleanSupplier isReady = opening.watching(shards::areReady, samples.perSecond(), openEarly);
         int answered = joined ? opening.run(limit -> sql.replay(limit, isReady)) : 0;
         defersToOthers = opening::defersToOthers;
         LOG.info(

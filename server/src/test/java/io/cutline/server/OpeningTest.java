@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 
 class OpeningTest {
@@ -49,11 +50,27 @@ class OpeningTest {
             for (boolean ready : List.of(false, true)) {
                 var opened = new AtomicBoolean();
                 var opening = new Opening(0, othersTakeClients, () -> warming, () -> now.toNanos());
-                assertThat(opening.watching(() -> ready, () -> opened.set(true)).getAsBoolean())
+                assertThat(opening.watching(() -> ready, 0.5, () -> opened.set(true))
+                                .getAsBoolean())
                         .isEqualTo(ready);
                 assertThat(opened.get()).isEqualTo(ready && !othersTakeClients);
             }
         }
+    }
+
+    @Test
+    void theyOpenOnlyOnceTheReplayGoesFastEnoughForTheLoadThatIsToCome() {
+        var opened = new AtomicBoolean();
+        var opening = new Opening(0, false, () -> warming, () -> now.toNanos());
+        BooleanSupplier afterAnAnswer = opening.watching(() -> true, 60, () -> opened.set(true));
+        for (int gapMillis : List.of(200, 20, 5)) {
+            assertThat(opened).isFalse();
+            for (int answer = 0; answer < 200; answer++) {
+                now = now.plusMillis(gapMillis);
+                assertThat(afterAnAnswer.getAsBoolean()).isTrue();
+            }
+        }
+        assertThat(opened).isTrue();
     }
 
     @Test

@@ -8,6 +8,7 @@ import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.access.Caller;
 import io.cutline.core.access.Limit;
+import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.cpu.QueueDelay;
 import io.cutline.core.cpu.Team;
 import io.cutline.core.rpc.Scheduler;
@@ -19,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
@@ -126,6 +128,11 @@ public final class Admission {
         usualLoad.noteOwnReturn(now());
     }
 
+    /** Takes note of the queries that this node had before it started, or that a busier one has. */
+    public synchronized void noteEarlierLoad(double perSecond, Set<Integer> shapes) {
+        usualLoad.noteEarlierLoad(perSecond, shapes);
+    }
+
     private void resize(double part, boolean sparing) {
         sizing = new TeamDoor.Sizing(sizing.cores(), part, sparing);
         doors.forEach(door -> door.resize(sizing));
@@ -179,7 +186,7 @@ public final class Admission {
             Lane lane = isLong ? door.longLane : door.shortLane;
             Ticket ticket =
                     new Ticket(this, door.team, shape, known.orElse(UNKNOWN).cpuNanos(), now());
-            usualLoad.noteArrival(shape, now());
+            usualLoad.noteArrival(shape, CpuScheduler.isUpkeep(), now());
             if (lane.waiting() == 0 && lane.hasRoom()) {
                 run(ticket, lane);
                 ticket.letRun();

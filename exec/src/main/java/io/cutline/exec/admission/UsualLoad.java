@@ -6,6 +6,7 @@ import io.cutline.metadata.NodeInfo;
 import java.time.Duration;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 
 /**
  * Tells a backlog that a fault has caused from a flood. While a node is away or catches up, the others are slower for a while. If
@@ -49,9 +50,14 @@ final class UsualLoad {
                     later.atNanos);
         }
 
-        /** It allows two standard deviations for chance. */
-        boolean areUsual() {
-            double expected = lately * NOW_NANOS / LATELY_NANOS;
+        /** @param counted the part of a steady rate that the slower count has had the time to reach */
+        boolean areUsual(double counted) {
+            return areAbout(lately / counted / LATELY_NANOS);
+        }
+
+        /** Or fewer. It allows two standard deviations for chance. */
+        boolean areAbout(double perNano) {
+            double expected = perNano * NOW_NANOS;
             return now <= MOST_GROWTH * expected + 2 * Math.sqrt(expected);
         }
     }
@@ -68,6 +74,11 @@ final class UsualLoad {
     /** For a node that has returned: when it did, and then when its first query came. */
     private OptionalLong joinedNanos = OptionalLong.empty();
 
+    /** What this node, or a busier one, was asked before this one's return. */
+    private double earlierPerNano;
+
+    private Set<Integer> earlierShapes = Set.of();
+    private boolean hasBeenAsked;
     private long backlogSinceNanos;
     private int unusual;
     private boolean isFlood;
@@ -85,6 +96,12 @@ final class UsualLoad {
         joinedNanos = faultNanos;
     }
 
+    /** That load is usual for as long as the return counts as a fault, whenever its clients come back. The shapes need not be all. */
+    void noteEarlierLoad(double perSecond, Set<Integer> shapes) {
+        earlierPerNano = perSecond / 1e9;
+        earlierShapes = Set.copyOf(shapes);
+    }
+
     /** A quick restart is never listed as down. */
     private static boolean differ(NodeInfo before, NodeInfo after) {
         return before.up() != after.up()
@@ -92,13 +109,17 @@ final class UsualLoad {
                 || (before.incarnation().isPresent() && !before.incarnation().equals(after.incarnation()));
     }
 
-    void noteArrival(int shape, long nowNanos) {
-        Arrivals one = new Arrivals(1, 1, nowNanos);
-        if (all.lately() == 0 && joinedNanos.isPresent()) {
+    /** @param isReplayed such queries come as fast as they are answered, which says nothing of the clients */
+    void noteArrival(int shape, boolean isReplayed, long nowNanos) {
+        if (!hasBeenAsked && joinedNanos.isPresent()) {
             joinedNanos = OptionalLong.of(nowNanos);
         }
-        all = all.plus(one);
-        byShape.asMap().merge(shape, one, Arrivals::plus);
+        hasBeenAsked = true;
+        if (!isReplayed) {
+            Arrivals one = new Arrivals(1, 1, nowNanos);
+            all = all.plus(one);
+            byShape.asMap().merge(shape, one, Arrivals::plus);
+        }
     }
 
     /** Takes note of a query that cannot begin in time, and says whether it begins all the same. */
@@ -109,14 +130,27 @@ final class UsualLoad {
             isFlood = false;
         }
         overdueNanos = OptionalLong.of(nowNanos);
-        Arrivals alike = byShape.getIfPresent(shape);
-        boolean knowsUsual = !isWithin((long) LATELY_NANOS, joinedNanos, nowNanos);
-        if (knowsUsual && (alike == null || !alike.areUsual() || !all.areUsual())) {
+        if (!mayBeUsual(shape, isLong, nowNanos)) {
             unusual += isLong ? A_LONG_ONE_COUNTS : 1;
         }
         boolean besideFault = isWithin(FAULT_LASTS_NANOS, faultNanos, nowNanos);
         isFlood |= unusual > MOST_UNUSUAL || (!besideFault && nowNanos - backlogSinceNanos > CALM_NANOS);
         return besideFault && !isFlood;
+    }
+
+    private boolean mayBeUsual(int shape, boolean isLong, long nowNanos) {
+        if (isWithin((long) LATELY_NANOS, joinedNanos, nowNanos)) {
+            return true;
+        }
+        if (isWithin(FAULT_LASTS_NANOS, joinedNanos, nowNanos)
+                && (!isLong || earlierShapes.contains(shape))
+                && all.areAbout(earlierPerNano)) {
+            return true;
+        }
+        double counted =
+                joinedNanos.isPresent() ? 1 - Math.exp((joinedNanos.getAsLong() - nowNanos) / LATELY_NANOS) : 1;
+        Arrivals alike = byShape.getIfPresent(shape);
+        return alike != null && alike.areUsual(counted) && all.areUsual(counted);
     }
 
     /** Takes note that a query's turn has not come in time, and that so many of its lane already run beyond the window. */

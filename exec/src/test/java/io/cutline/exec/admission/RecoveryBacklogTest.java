@@ -2,18 +2,22 @@ package io.cutline.exec.admission;
 
 import static io.cutline.exec.admission.SimulatedLoad.capacity;
 import static io.cutline.exec.admission.SimulatedLoad.millisAt;
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.exec.admission.SimulatedLoad.Kind;
 import io.cutline.exec.admission.SimulatedLoad.Outcome;
 import io.cutline.metadata.NodeInfo;
 import io.cutline.simulation.Seeds;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What is refused while some node catches up, and so slows the others. All times are simulated. */
 class RecoveryBacklogTest {
@@ -71,6 +75,59 @@ class RecoveryBacklogTest {
         load.coldness = second -> second < 15 ? 1.6 : 1;
         load.sim.run(ofSeconds(60));
         assertThat(refused(load) == 0).isEqualTo(hasReturned);
+    }
+
+    /** Nodes that have returned from half the capacity, and replay a few queries a second for 10 s. */
+    private static SimulatedLoad afterARestartOfAll() {
+        SimulatedLoad load = new SimulatedLoad(0, ColdStart::over);
+        for (SimulatedLoad.Node node : load.nodes) {
+            node.admission.noteOwnReturn();
+            node.admission.noteEarlierLoad(0.5 * capacity(MIX) / SimulatedLoad.NODES, Set.of(1, 2));
+        }
+        for (int step = 0; step < 200; step++) {
+            CpuScheduler.asUpkeep(() -> load.send(MIX.getFirst(), () -> {}));
+            load.sim.run(ofMillis(50));
+        }
+        return load;
+    }
+
+    @ParameterizedTest(name = "the clients come back {0} s after the replay")
+    @ValueSource(ints = {2, 15, 60})
+    void theLoadOfBeforeARestartIsUsualWheneverItComesBack(int second) {
+        SimulatedLoad load = afterARestartOfAll();
+        load.sim.run(ofSeconds(second));
+        load.offer(MIX, 0.5 * capacity(MIX), ofSeconds(40));
+        load.coldness = at -> at < second + 26 ? 2.6 : 1;
+        load.sim.run(ofSeconds(60));
+
+        assertThat(millisAt(1, load.outcomes)).isGreaterThan(3000);
+        assertThat(refused(load)).isZero();
+    }
+
+    @Test
+    void aSteadyLoadIsUsualBeforeTheCountOfItHasSettled() {
+        SimulatedLoad load = new SimulatedLoad(0, ColdStart::over);
+        load.nodes.forEach(node -> node.admission.noteOwnReturn());
+        List<Kind> light = List.of(new Kind(1, 1, 8));
+        load.offer(light, 0.6 * capacity(light), ofSeconds(30));
+        load.coldness = second -> second > 14 && second < 21 ? 3 : 1;
+        load.sim.run(ofSeconds(45));
+
+        assertThat(millisAt(1, load.outcomes)).isGreaterThan(3000);
+        assertThat(refused(load)).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 30", "9, 400"})
+    void aFloodAfterARestartIsRefusedAllTheSame(int shape, int cpuMillis) {
+        SimulatedLoad load = afterARestartOfAll();
+        load.sim.run(ofSeconds(15));
+        List<Kind> flood = List.of(new Kind(shape, 1, cpuMillis));
+        load.offer(flood, 3 * capacity(flood), ofSeconds(20));
+        load.sim.run(ofSeconds(60));
+
+        assertThat(millisAt(0.9, load.outcomes)).isLessThan(4000);
+        assertThat(refused(load)).isGreaterThan(load.outcomes.size() / 3);
     }
 
     /** All at once they would fill the memory, and each take as long as the whole backlog. */

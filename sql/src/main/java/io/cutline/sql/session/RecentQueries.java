@@ -63,6 +63,10 @@ public final class RecentQueries {
             @Added(tag = 1, skippable = true) long cpuMillis) {
         public static final Samples NONE = new Samples(List.of(), 0, true, 0);
 
+        public double perSecond() {
+            return (double) traffic / PERIOD.toSeconds();
+        }
+
         /** The busier the cluster, the longer the queue that a cold node would cause, and the longer it may keep its clients out. */
         public Duration timeToReplay() {
             return Duration.ofMillis(Math.clamp(busyMillis(), LEAST_REPLAY_MILLIS, QueryReplay.LONGEST.toMillis()));

@@ -16,7 +16,9 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 
 /** SQL for one node. It holds no resource but idle threads, which end by themselves. */
 public final class SqlService implements Sessions {
@@ -118,12 +120,17 @@ public final class SqlService implements Sessions {
     }
 
     /**
-     * Runs a {@link QueryReplay} of the recent queries, and says how many were answered.
+     * Runs a {@link QueryReplay} of the recent queries, and says how many were answered. The door learns from them what load is usual.
      *
-     * @param isReady whether the node has what it had saved for its queries
+     * @param isReady is asked after each answer whether the node has what it had saved for its queries
      */
     public int replay(Duration limit, BooleanSupplier isReady) {
-        return replay(host, host.recent().samples(), limit, isReady);
+        RecentQueries.Samples samples = host.recent().samples();
+        Set<Integer> shapes = samples.all().stream()
+                .map(sample -> Shape.hash(sample.tokens()))
+                .collect(Collectors.toSet());
+        host.engine().admission().noteEarlierLoad(samples.perSecond(), shapes);
+        return replay(host, samples, limit, isReady);
     }
 
     /** The same for these queries, whose names mean what that catalog says. */
