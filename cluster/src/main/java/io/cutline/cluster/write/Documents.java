@@ -62,6 +62,7 @@ public final class Documents {
     private final Map<Destination, Batcher<Chunk, List<WriteResult>>> calls = new ConcurrentHashMap<>();
 
     private final WriteDoor door;
+    private final ReadWindow reads;
     private final Rerouting rerouting;
 
     /** One that belongs to no node's pool. */
@@ -87,6 +88,7 @@ public final class Documents {
             Tree tree,
             ChildPool requests) {
         door = new WriteDoor(requests, scheduler::nanoTime);
+        reads = new ReadWindow(scheduler::nanoTime);
         Relays relays =
                 new Relays(transport, scheduler, health, catalog, tree, List.of(GroupCalls.STATUS, GroupCalls.REQUEST));
         context = new LeaderCall.Context(
@@ -111,6 +113,7 @@ public final class Documents {
     private void forgetUnused() {
         calls.clear();
         door.forgetIdle();
+        reads.forgetIdle();
     }
 
     /** Throws OVERLOADED if writes to this index already wait too long. */
@@ -346,6 +349,11 @@ public final class Documents {
                 index,
                 group -> LeaderCall.start(context, index, group, new Operation.GetMapping())
                         .thenApply(result -> ((Result.Mapped) result).mapping()));
+    }
+
+    /** For a request that will {@link #get} so many documents, mostly of this index. Throws OVERLOADED if such requests already wait too long. */
+    public ReadWindow.Reads admitReads(String index, int documents) {
+        return reads.admit(index, documents);
     }
 
     /**

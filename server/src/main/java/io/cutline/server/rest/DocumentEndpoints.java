@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Suppliers;
 import io.cutline.cluster.write.Documents;
+import io.cutline.cluster.write.ReadWindow;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.Glob;
@@ -209,31 +210,40 @@ public final class DocumentEndpoints {
     private Reply getMany(Request request) {
         List<Wanted> wanted = wanted(request);
         return new Reply.Streamed(200, json -> {
-            json.writeStartObject();
-            json.writeArrayFieldStart("docs");
-            Map<String, CompletableFuture<IndexInfo>> indices = new LinkedHashMap<>();
-            for (int from = 0; from < wanted.size(); from += GETS_AT_ONCE) {
-                request.client().requirePresent();
-                List<Wanted> some = wanted.subList(from, Math.min(wanted.size(), from + GETS_AT_ONCE));
-                List<CompletableFuture<Reply.Writer>> answers = some.stream()
-                        .map(each -> indices.computeIfAbsent(
-                                        each.index(),
-                                        name -> CompletableFuture.supplyAsync(
-                                                () -> readable(documents, request, name), Runnable::run))
-                                .thenCompose(index -> lookUp(request, index, each.id(), each.filter())
-                                        .<Reply.Writer>thenApply(seen -> out -> write(
-                                                out, request, seen.index(), each.id(), seen.lookup(), each.filter())))
-                                .exceptionally(failure -> out -> write(out, each, CutlineException.of(failure))))
-                        .toList();
-                // None may still be charging the request's memory if the client turns out to have gone.
-                answers.forEach(CompletableFuture::join);
-                for (CompletableFuture<Reply.Writer> answer : answers) {
-                    answer.join().write(json);
-                }
+            try (ReadWindow.Reads reads = documents.admitReads(wanted.getFirst().index(), wanted.size())) {
+                json.writeStartObject();
+                json.writeArrayFieldStart("docs");
+                writeInRounds(json, request, wanted, reads);
+                json.writeEndArray();
+                json.writeEndObject();
             }
-            json.writeEndArray();
-            json.writeEndObject();
         });
+    }
+
+    private void writeInRounds(JsonGenerator json, Request request, List<Wanted> wanted, ReadWindow.Reads reads)
+            throws IOException {
+        Map<String, CompletableFuture<IndexInfo>> indices = new LinkedHashMap<>();
+        for (int from = 0; from < wanted.size(); from += GETS_AT_ONCE) {
+            request.client().requirePresent();
+            List<Wanted> some = wanted.subList(from, Math.min(wanted.size(), from + GETS_AT_ONCE));
+            reads.beginRound();
+            List<CompletableFuture<Reply.Writer>> answers = some.stream()
+                    .map(each -> indices.computeIfAbsent(
+                                    each.index(),
+                                    name -> CompletableFuture.supplyAsync(
+                                            () -> readable(documents, request, name), Runnable::run))
+                            .thenCompose(index -> lookUp(request, index, each.id(), each.filter())
+                                    .<Reply.Writer>thenApply(seen -> out ->
+                                            write(out, request, seen.index(), each.id(), seen.lookup(), each.filter())))
+                            .exceptionally(failure -> out -> write(out, each, CutlineException.of(failure))))
+                    .toList();
+            // None may still be charging the request's memory if the client turns out to have gone.
+            answers.forEach(CompletableFuture::join);
+            reads.endRound(some.size());
+            for (CompletableFuture<Reply.Writer> answer : answers) {
+                answer.join().write(json);
+            }
+        }
     }
 
     private static List<Wanted> wanted(Request request) {
