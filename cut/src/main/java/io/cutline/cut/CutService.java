@@ -265,6 +265,14 @@ public final class CutService implements Cuts {
         return recent.recall(id);
     }
 
+    /**
+     * Lets every node recall a cut that was just read for so long from now, as long as this node lives and the cut is not too old for any
+     * reader. A holder's later call replaces its earlier one.
+     */
+    public void keep(long id, String holder, Duration time) {
+        recent.keep(id, holder, time);
+    }
+
     @Override
     public OtherClocks.Check checkClock() {
         return catalog.otherClocks().check();

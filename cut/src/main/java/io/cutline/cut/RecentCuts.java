@@ -32,6 +32,9 @@ final class RecentCuts {
     /** However often it is read. Each second of it costs the versions that have been superseded since. */
     private static final Duration MAX_AGE = Duration.ofMinutes(10);
 
+    /** After its last use. */
+    private static final Duration ALWAYS_KEPT = Duration.ofSeconds(30);
+
     private static final Duration PATIENCE = Duration.ofSeconds(2);
     private static final int MOST_ASKED = 8;
 
@@ -47,6 +50,9 @@ final class RecentCuts {
 
     private record Entry(DatedCut dated, long neededInStep) {}
 
+    /** @param holder empty if several have asked, so that only time ends it */
+    private record Keep(DatedCut dated, Optional<String> holder, long untilStep) {}
+
     private final Transport transport;
     private final Scheduler scheduler;
     private final MetadataView catalog;
@@ -56,6 +62,9 @@ final class RecentCuts {
 
     /** Since the last step. A short query's lease is gone before anybody looks. */
     private final Map<Long, DatedCut> recalled = new HashMap<>();
+
+    /** Those that count as recalled at every step, for a time. */
+    private final Map<Long, Keep> keeps = new HashMap<>();
 
     private Cut newest = new Cut(0, Map.of());
     private long step;
@@ -101,9 +110,23 @@ final class RecentCuts {
     synchronized List<DatedCut> step() {
         step++;
         entries.values().removeIf(entry -> step - entry.neededInStep() > KeptHistory.RECENT_STEPS);
+        keeps.values().removeIf(keep -> keep.untilStep() < step || isTooOld(keep.dated()));
+        keeps.forEach((id, keep) -> recalled.put(id, keep.dated()));
         List<DatedCut> used = List.copyOf(recalled.values());
         recalled.clear();
         return used;
+    }
+
+    /** As {@link CutService#keep}. */
+    synchronized void keep(long id, String holder, Duration time) {
+        Keep before = keeps.get(id);
+        boolean isShared = before != null && !before.holder().equals(Optional.of(holder));
+        long untilStep = step + time.minus(ALWAYS_KEPT).dividedBy(CutRetention.RENEW_EVERY);
+        find(id).ifPresent(dated -> keeps.put(
+                id,
+                isShared
+                        ? new Keep(dated, Optional.empty(), Math.max(untilStep, before.untilStep()))
+                        : new Keep(dated, Optional.of(holder), untilStep)));
     }
 
     /** As {@link Cuts#recall}. */
@@ -137,10 +160,14 @@ final class RecentCuts {
         return id > newest.id() && id - newest.id() <= MOST_IDS_AHEAD;
     }
 
+    /** By this node's clock alone, or one peer's jump would end the cuts of all. */
+    private boolean isTooOld(DatedCut dated) {
+        return dated.ageAt(scheduler.nanoTime()).compareTo(MAX_AGE) > 0;
+    }
+
     private CutLease lease(DatedCut dated) {
         long id = dated.cut().id();
-        // By this node's clock alone, or one peer's jump would end the cuts of all.
-        if (dated.ageAt(scheduler.nanoTime()).compareTo(MAX_AGE) > 0) {
+        if (isTooOld(dated)) {
             throw gone(id);
         }
         synchronized (this) {

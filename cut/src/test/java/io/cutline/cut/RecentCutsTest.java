@@ -96,6 +96,27 @@ class RecentCutsTest {
     }
 
     @Test
+    void itIsKeptForAsLongAsWasAskedAndThenGoes() {
+        first.close();
+        world.cuts("n9").keep(first.cut().id(), "slow", Duration.ofMinutes(3));
+        world.cuts("n9").keep(first.cut().id(), "done", Duration.ZERO);
+        world.sim.run(Duration.ofMinutes(3));
+        world.nodes.forEach(this::assertReadableOn);
+        world.sim.run(Duration.ofSeconds(75));
+        assertRefused(first.cut().id());
+    }
+
+    @Test
+    void itsOnlyHolderMayLetItGoEarly() {
+        first.close();
+        world.cuts("n9").keep(first.cut().id(), "only", Duration.ofMinutes(5));
+        world.cuts("n9").keep(first.cut().id(), "only", Duration.ZERO);
+        world.sim.run(Duration.ofSeconds(75));
+        assertRefused(first.cut().id());
+        assertThat(replica.leased()).isGreaterThan(first.cut().seqNos(b)[0]);
+    }
+
+    @Test
     void aNodeThatHasStartedSinceAsksItsNeighbours() {
         first.close();
         world.start("n9");

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cutline.tools.client.Login;
 import io.cutline.tools.client.RestClient.Response;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -169,6 +170,20 @@ class ContinuationTest {
         Pages pages = pages(Paging.SCROLL, cluster.admin, "terms", "'query': {'term': {'code': 1e0}}");
 
         assertThat(pages.toTheEnd()).containsExactlyInAnyOrder("terms0", "terms2", "terms4");
+    }
+
+    /** A cut that nobody keeps has gone after some 45 s. */
+    @Test
+    void aScrollLastsForAsLongAsItAsks() throws InterruptedException {
+        create("patient", "", _ -> "");
+        JsonNode page = asAdmin("POST /patient/_search?scroll=9m&size=2&freshness=latest", "");
+        asAdmin("PUT /patient/_doc/2?refresh=true", "{}");
+        Thread.sleep(Duration.ofSeconds(55));
+
+        assertThat(asAdmin("POST /_search/scroll", "{'scroll_id': " + page.get("_scroll_id") + "}")
+                        .get("hits")
+                        .findValuesAsText("_id"))
+                .containsExactly("2", "3");
     }
 
     @Test

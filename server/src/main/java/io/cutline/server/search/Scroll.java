@@ -13,18 +13,29 @@ import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
 
 /**
- * The next page of a scrolling search: the same search at the same cut, after the last hit. Its id holds all of that, so no node keeps
- * anything, any node serves it, and a page can be asked for twice. It runs with the rights of whoever asks.
+ * The next page of a scrolling search: the same search at the same cut, after the last hit. Its id holds all of that, so any node
+ * serves it, and a page can be asked for twice. It runs with the rights of whoever asks.
  *
+ * @param name of the whole scroll, under which the nodes that serve it keep its cut
  * @param now that of the first page's date math
  * @param fingerprint the first page's {@link Search#fingerprint}, which each later one must have. Empty once no hit can follow
  */
-record Scroll(Map<String, String> params, ObjectNode body, Instant now, long total, Optional<String> fingerprint) {
+record Scroll(
+        String name,
+        Map<String, String> params,
+        ObjectNode body,
+        Instant now,
+        long total,
+        Optional<String> fingerprint) {
+    static String newName() {
+        return Long.toHexString(ThreadLocalRandom.current().nextLong());
+    }
+
     /** Makes the body of the first page give each hit a place of its own in the order. */
     static void prepare(ObjectNode body) {
         Options options = new Options(body);
@@ -42,8 +53,11 @@ record Scroll(Map<String, String> params, ObjectNode body, Instant now, long tot
     }
 
     /** The id of the page after this one. */
-    static String idAfter(Search page, Request request, ObjectNode body, Reading reading) {
-        ObjectNode id = Json.object().put("now", reading.now().toEpochMilli()).put("total", page.total());
+    static String idAfter(String name, Search page, Request request, ObjectNode body, Reading reading) {
+        ObjectNode id = Json.object()
+                .put("name", name)
+                .put("now", reading.now().toEpochMilli())
+                .put("total", page.total());
         ObjectNode params = id.putObject("params");
         request.params().forEach(params::put);
         reading.cut()
@@ -87,6 +101,7 @@ record Scroll(Map<String, String> params, ObjectNode body, Instant now, long tot
             Map<String, String> params = new HashMap<>();
             json.required("params").forEachEntry((name, value) -> params.put(name, value.asText()));
             return new Scroll(
+                    json.path("name").asText(newName()),
                     params,
                     Json.asObject(json.required("body"), "a scroll's id"),
                     Instant.ofEpochMilli(json.required("now").asLong()),
@@ -104,10 +119,10 @@ record Scroll(Map<String, String> params, ObjectNode body, Instant now, long tot
         }
     }
 
-    /** @param ofTheAnswer the parameters that each page may give anew */
-    Request as(Request asking, List<String> ofTheAnswer) {
+    /** @param anew the parameters that this page gives in place of the earlier ones' */
+    Request as(Request asking, Map<String, String> anew) {
         Map<String, String> all = new HashMap<>(params);
-        ofTheAnswer.forEach(name -> asking.param(name).ifPresent(value -> all.put(name, value)));
+        all.putAll(anew);
         return new Request(
                 all, asking.content(), asking.memory(), asking.client(), asking.caller(), asking.wantsPage());
     }

@@ -1,8 +1,10 @@
 package io.cutline.server.search;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.primitives.Longs;
 import io.cutline.cluster.write.Documents;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
@@ -20,6 +22,7 @@ import io.cutline.server.http.RequestSession;
 import io.cutline.server.http.Router;
 import io.cutline.server.rest.Refresh;
 import io.cutline.server.rest.TimeValue;
+import io.cutline.sql.CutReport;
 import io.cutline.sql.Sessions;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -27,11 +30,13 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -92,12 +97,7 @@ public final class SearchEndpoints {
         }
         for (String path : List.of("/_search/scroll", "/_search/scroll/{scroll_id}")) {
             users.add("GET POST", path, this::scroll, "scroll", "scroll_id", TOTAL_AS_NUMBER);
-            // No node keeps anything of a scroll.
-            users.add(
-                    "DELETE",
-                    path,
-                    _ -> Reply.of(200, Json.object().put("succeeded", true).put("num_freed", 0)),
-                    "scroll_id");
+            users.add("DELETE", path, this::clear, "scroll_id");
         }
         users.audited()
                 .add(
@@ -174,11 +174,11 @@ public final class SearchEndpoints {
     }
 
     private Reply firstPage(Request request, ObjectNode body) {
-        TimeValue.parse("scroll", request.param("scroll").orElseThrow());
         boolean isSorted = !Json.oneOrMany(body.path("sort")).isEmpty();
         Scroll.prepare(body);
         Instant now = Instant.now().truncatedTo(ChronoUnit.MILLIS);
         return page(
+                Scroll.newName(),
                 request,
                 body,
                 now,
@@ -191,23 +191,50 @@ public final class SearchEndpoints {
                 _ -> {});
     }
 
+    private static ObjectNode withScrollId(Request request) {
+        ObjectNode body = bodyWith(List.of("scroll_id", "scroll"), request);
+        return body.has("scroll_id") ? body : body.put("scroll_id", request.segment("scroll_id"));
+    }
+
     private Reply scroll(Request request) {
-        ObjectNode body = bodyWith(List.of("scroll_id"), request);
-        if (!body.has("scroll_id")) {
-            body.put("scroll_id", request.segment("scroll_id"));
-        }
-        Scroll scroll =
-                Scroll.of(Options.of(body, "a scroll", "scroll_id", "scroll").required("scroll_id"), request);
+        Options given = Options.of(withScrollId(request), "a scroll", "scroll_id", "scroll");
+        Scroll scroll = Scroll.of(given.required("scroll_id"), request);
+        Map<String, String> anew = new HashMap<>();
+        given.text("scroll").ifPresent(time -> anew.put("scroll", time));
+        request.param(TOTAL_AS_NUMBER).ifPresent(flag -> anew.put(TOTAL_AS_NUMBER, flag));
         return page(
-                scroll.as(request, List.of(TOTAL_AS_NUMBER)),
+                scroll.name(),
+                scroll.as(request, anew),
                 scroll.body(),
                 scroll.now(),
                 search -> search.setTotal(scroll.total()),
                 scroll::requireContinuedBy);
     }
 
+    /** Only this node lets the cuts go. Others that have served a page keep them until their time is up. */
+    private Reply clear(Request request) {
+        for (JsonNode ids : Json.oneOrMany(withScrollId(request).path("scroll_id"))) {
+            for (String id : ids.asText().split(",", -1)) {
+                try {
+                    Scroll scroll = Scroll.of(id, request);
+                    Optional.ofNullable(Longs.tryParse(scroll.params().getOrDefault("cut", "")))
+                            .ifPresent(cut -> cuts.keep(cut, scroll.name(), Duration.ZERO));
+                } catch (CutlineException _) {
+                    // Such as _all. Nothing is kept under it.
+                }
+            }
+        }
+        return Reply.of(200, Json.object().put("succeeded", true).put("num_freed", 0));
+    }
+
     private Reply page(
-            Request request, ObjectNode body, Instant now, Consumer<Search> beforeRun, Consumer<Search> afterRun) {
+            String name,
+            Request request,
+            ObjectNode body,
+            Instant now,
+            Consumer<Search> beforeRun,
+            Consumer<Search> afterRun) {
+        Duration time = TimeValue.parse("scroll", request.param("scroll").orElse("0"));
         return answer(request, reading -> {
             reading.setNow(now);
             limitTime(reading, request, List.of(body));
@@ -215,8 +242,13 @@ public final class SearchEndpoints {
             beforeRun.accept(search);
             reading.run(search);
             afterRun.accept(search);
+            Duration needed = search.lastSortOfFullPage().isPresent() ? time : Duration.ZERO;
+            reading.cut()
+                    .map(CutReport::cut)
+                    .filter(cut -> cut.name().isEmpty())
+                    .ifPresent(cut -> cuts.keep(cut.id(), name, needed));
             return json -> {
-                json.writeStringField("_scroll_id", Scroll.idAfter(search, request, body, reading));
+                json.writeStringField("_scroll_id", Scroll.idAfter(name, search, request, body, reading));
                 write(json, search, request);
             };
         });
