@@ -67,4 +67,9 @@ Two lists of usual words and the comparison of spellings are deleted. They had a
 **Two first loads at once** both found the index empty, and doubled it. A load now takes a turn before it fills an empty index: it raises the version of a tombstone, which only one writer can do. The other waits for its rows, and is then checked as usual.
 To send one row and look again would need no tombstone, but that row must be taken back, which a bulk's actions cannot be. `LoadTest.ofTwoFirstLoadsAtOnceOneIsRefused` tests it.
 
-**Left.** In a file with no header, a first row with a word of its own among numbers, such as `unknown`, is taken for the header.
+**A first row with a word among numbers** was still taken for the header. It is now asked about if that word is one for no value, such as `unknown`, if any of its cells comes again in its column, or if one with a digit or an `@` has the form of the cell below.
+To ask whenever most cells fit was not chosen: `name,city,age` is such a line.
+
+**A first load that was killed** before it had saved a row kept its turn, so its second run needed `--append`. The turn's version now says how its holder makes ids, and a load that makes the same ones may go on (`LoadTest.aFirstLoadThatEndedBeforeAnyRowCanBeRunAgain`).
+
+**Left.** `Ada,Rome,soon` above `Bo,Oslo,5` has the very form of `Name,City,Age`, and is taken for the header.

@@ -10,6 +10,8 @@
 
 `LoadCopyTest` exports every type and loads it back. That also needed: dates written in their field's own `format`, offsets with seconds, the columns of sub-fields left to the index, and the escapes `\v`, `\000` and `\\N`.
 
+`COPY index (_source)` doubles the backslashes of its JSON, which mostly stays JSON, so `\u00fc` was loaded as six characters. A file that is JSON with its escapes undone too is asked about, and `--backslashes` undoes them.
+
 **Not chosen.** To ask about any row that is the sum of two others: the ids 1, 2 and 3 are such rows.
 
 **Tests.** `LoadCopyTest`; in `DataFileTest`, `anArrayIsReadAsCopyWritesIt`, `aDateFormatThatServesNoColumnIsRefused` and the totals of `anAmbiguityIsNamedWithTheOptionThatSettlesIt`. The scripts `load_makes_one_element_of_an_array.py` and `load_takes_a_total_or_ignores_a_date_format.py`.

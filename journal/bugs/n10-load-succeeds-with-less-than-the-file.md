@@ -20,6 +20,8 @@ Run again, a bulk does the same again. An action that is refused with 409 counts
 
 **Tests.** `LoadTest.theActionsOfABulkAreAppliedInTheirOrder` and `aFieldThatTheIndexLacksIsNotLeftOutUnasked`; in `DataFileTest`, `aDateInAnySpellingIsNotLeftAsTextUnasked` and `noValueOfJsonLosesItsColumnUnasked`.
 
-**Left.** A period such as `Q1 2024`, or a foreign month with no year, is text. Values of a dynamic index are not checked against its mapping.
+**The rest.** Quarters, weeks, `01/2024` and `/Date(…)/` are signs of a date too, and any fraction in a JSON string is asked about. A dynamic index gets the same questions about the strings of its new fields, unless a template or an object has a rule for them (`LoadTest.aDynamicIndexTakesNoStringForTextThatMayBeADate`).
+
+**Left.** `2024-01`, which sorts as its months do, a foreign month with no year, and whole numbers in JSON strings, which are mostly ids, stay text.
 
 **Other ways to save a file.** 165 variants of a CSV file, a file of JSON lines and a bulk were then read, as spreadsheets and editors save them. 103 gave the same result, 40 were refused with their cause, and the other 22 were read as they were written.

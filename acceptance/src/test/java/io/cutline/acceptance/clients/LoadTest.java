@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
@@ -361,6 +362,21 @@ class LoadTest {
     }
 
     @Test
+    void aDynamicIndexTakesNoStringForTextThatMayBeADate() throws IOException {
+        cluster.rest(0).put("/guessing", """
+                {"mappings": {"dynamic": true, "properties": {"raw": {"enabled": false}, "by": {"properties": {"n": {"type": "long"}}}}}}""").require();
+        String http = cluster.node(0).http();
+        Path file = Files.writeString(dir.resolve("guessing.json"), "{\"day\": \"31.01.2024\"}\n");
+        assertThat(load("guessing", file, http).output()).contains("nothing was loaded", "an amount or a date");
+
+        Files.writeString(file, """
+                {"raw": {"v": "1.5"}, "day": "2024/01/31", "by": {"at": "2024-01-31 10:00"}, "stops": [{"at": "2024-01-31 11:00"}]}""");
+        load("guessing", file, http).require();
+        assertThat(rows("SELECT day, \"by.at\", \"stops.at\" FROM guessing")).isEqualTo(Json.parse("""
+                [["2024-01-31T00:00:00Z", "2024-01-31T10:00:00Z", ["2024-01-31T11:00:00Z"]]]"""));
+    }
+
+    @Test
     void theSameFileUnderAnotherIdIsRefused() throws IOException {
         String http = cluster.node(0).http();
         Path file = Files.writeString(dir.resolve("keys.json"), "{\"k\": 1, \"item\": {\"code\": \"a\"}}");
@@ -425,6 +441,35 @@ class LoadTest {
             proxy.stop(0);
         }
         assertThat(rows("SELECT count(*), sum(n) FROM " + index)).hasToString("[[10,20]]");
+    }
+
+    /** The first never gives its turn back, as when it is killed. */
+    @Test
+    void aFirstLoadThatEndedBeforeAnyRowCanBeRunAgain() throws IOException {
+        Path file = table("k,n", "%d,1", 0, 10);
+        HttpServer proxy = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        var isCut = new AtomicBoolean();
+        proxy.createContext("/", exchange -> {
+            try (exchange) {
+                String path = exchange.getRequestURI().toString();
+                String body = new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8);
+                isCut.compareAndSet(false, path.equals("/_bulk"));
+                RestClient.Response answer = isCut.get()
+                        ? new RestClient.Response(403, "{}")
+                        : cluster.rest(0).send(exchange.getRequestMethod(), path, body);
+                exchange.sendResponseHeaders(answer.status(), 0);
+                exchange.getResponseBody().write(answer.body().getBytes(StandardCharsets.UTF_8));
+            }
+        });
+        proxy.start();
+        try {
+            assertThat(load("resumed", file, "127.0.0.1:" + proxy.getAddress().getPort())
+                            .output())
+                    .contains("stopped at line");
+        } finally {
+            proxy.stop(0);
+        }
+        assertThat(load("resumed", file, cluster.node(0).http()).require()).contains("10 rows loaded");
     }
 
     @Test

@@ -46,7 +46,7 @@ final class BulkRows implements Rows {
         Optional<BulkAction> hit = form != Form.DOCUMENTS && row instanceof Row.Document document
                 ? BulkAction.ofHit(document.source(), options.nulls)
                 : Optional.empty();
-        if (form == Form.UNKNOWN) {
+        if (form == Form.UNKNOWN && row instanceof Row.Document) {
             form = action.isPresent() ? Form.BULK : hit.isPresent() ? Form.HITS : Form.DOCUMENTS;
         }
         if (form == Form.HITS && row instanceof Row.Document) {

@@ -35,6 +35,12 @@ final class ColumnSurvey {
     /** Namibia, North America, or R's missing value. */
     private static final String NA = "NA";
 
+    /** How people write that there is no value. */
+    private static final Pattern NO_VALUE = Pattern.compile(
+            "(?i)unknown|unbekannt|inconnu|none|nil|null|missing|n[/.]?a\\.?|k\\.a\\.|tb[acd]|not \\w+|[-\u2013\u2014?.*]+");
+
+    private static final Pattern SIGN_OF_A_VALUE = Pattern.compile("[\\d@]");
+
     private final String name;
     private final Optional<String> knownType;
     private final boolean holdsArrays;
@@ -54,6 +60,7 @@ final class ColumnSurvey {
     private boolean onlyCodes = true;
     private boolean hasCells;
     private boolean hasProse;
+    private boolean hasItsName;
     private Cell firstWord;
     private Cell firstDumpedNull;
     private Cell firstNa;
@@ -104,6 +111,7 @@ final class ColumnSurvey {
             booleans++;
         } else if (!mayHoldDates || !dates.add(cell)) {
             words++;
+            hasItsName |= text.equals(name);
             firstWord = firstWord == null ? cell : firstWord;
             firstDumpedNull = firstDumpedNull == null && DUMPED_NULLS.contains(text) ? cell : firstDumpedNull;
             firstNa = firstNa == null && text.equals(NA) && !missing.equals(NA) ? cell : firstNa;
@@ -125,12 +133,23 @@ final class ColumnSurvey {
                 || (first.booleans > 0 && booleans > 0 && name.length() > 1)
                 || (first.numbers.count() > 0
                         && numbers.count() > 0
-                        && !YEAR.matcher(name).matches());
+                        && !YEAR.matcher(name).matches())
+                || hasItsName
+                || (firstWord != null
+                        && SIGN_OF_A_VALUE.matcher(name).find()
+                        && formOf(name).equals(formOf(firstWord.text())));
+    }
+
+    /** A-17 and XY-4 have one. */
+    private static String formOf(String text) {
+        return text.replaceAll("\\p{L}+", "a").replaceAll("\\d+", "0");
     }
 
     /** Whether its name is a way to write that there is no value, and so would fit any column as a cell. */
     boolean isNamedLikeNoValue() {
-        return name.equals(CsvLines.ROW_LABEL) || name.equals(NA) || DUMPED_NULLS.contains(name);
+        return name.equals(CsvLines.ROW_LABEL)
+                || DUMPED_NULLS.contains(name)
+                || NO_VALUE.matcher(name).matches();
     }
 
     boolean hasCells() {

@@ -49,7 +49,10 @@ interface DataFile {
                 return ofJson(ids -> new JsonArrayRows(text, ids), options);
             } else if (first == '{' || ending.contains("json")) {
                 JsonTable.requireNone(text);
-                return ofJson(ids -> new JsonRows(text, ids), options);
+                if (options.backslashes.isEmpty()) {
+                    CopiedJson.requireNone(text);
+                }
+                return ofJson(ids -> new JsonRows(text, ids, options.backslashes.orElse(false)), options);
             }
         }
         CsvLayout layout = CsvLayout.of(text, options, ending.equals("tsv") ? '\t' : ',');

@@ -14,7 +14,7 @@ import java.util.function.BooleanSupplier;
  * Each step can be repeated when its reply is lost. Of two loads within the same few milliseconds, both may lose.
  */
 final class FirstLoadTurn implements AutoCloseable {
-    /** Its version is odd while a load has the turn. */
+    /** Its version is odd while a load has the turn, and its low bits say how that load makes its ids once it has won. */
     private static final String TURN = "cutline-first-load";
 
     private static final String MARK = "cutline-first-load-mark";
@@ -22,10 +22,17 @@ final class FirstLoadTurn implements AutoCloseable {
     private static final Duration PATIENCE = Duration.ofSeconds(15);
     private static final Duration LOOK_EVERY = Duration.ofMillis(200);
 
+    private static final long OWNER_BITS = (1L << 40) - 1;
+
     private final Gateways nodes;
+
+    /** Loads that make the same ids cannot double a row, so they share the turn. One that was killed never gives it back. */
+    private final long owner;
+
     private OptionalLong held = OptionalLong.empty();
 
-    FirstLoadTurn(Gateways nodes) {
+    FirstLoadTurn(Gateways nodes, Ids ids) {
+        this.owner = (Sha256.brief(ids.toString()) & OWNER_BITS) | 1;
         this.nodes = nodes;
     }
 
@@ -40,7 +47,10 @@ final class FirstLoadTurn implements AutoCloseable {
         while (true) {
             // Read first, so that a load which comes and goes after the look at the rows has raised it.
             long version = versionOf(TURN);
-            if (hasRows.getAsBoolean() || (version % 2 == 0 && take(version))) {
+            if ((version & OWNER_BITS) == owner) {
+                // It stays taken, since the other may yet save rows.
+                return;
+            } else if (hasRows.getAsBoolean() || (version % 2 == 0 && take(version))) {
                 return;
             } else if (System.nanoTime() - start > PATIENCE.toNanos()) {
                 throw new IllegalStateException(
@@ -58,7 +68,10 @@ final class FirstLoadTurn implements AutoCloseable {
         }
         long mark = versionOf(MARK) + new SecureRandom().nextLong(1, 1L << Integer.SIZE);
         if (raise(MARK, mark) && versionOf(TURN) == free && raise(TURN, free + 1) && versionOf(MARK) == mark) {
-            held = OptionalLong.of(free + 1);
+            // Only now, since a load that loses may raise the turn too.
+            long signed = (free | OWNER_BITS) + 1 + owner;
+            held = OptionalLong.of(signed);
+            raise(TURN, signed);
         }
         return held.isPresent();
     }

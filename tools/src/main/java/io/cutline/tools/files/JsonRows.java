@@ -21,9 +21,12 @@ final class JsonRows implements Rows {
     private final TextFile file;
     private final BufferedReader reader;
     private final Ids ids;
+    private final boolean isEscaped;
     private long line;
 
-    JsonRows(TextFile file, Ids ids) throws IOException {
+    /** @param isEscaped whether it is {@link CopiedJson} */
+    JsonRows(TextFile file, Ids ids, boolean isEscaped) throws IOException {
+        this.isEscaped = isEscaped;
         this.file = file;
         this.reader = file.open();
         this.ids = ids;
@@ -34,7 +37,9 @@ final class JsonRows implements Rows {
         for (String text = reader.readLine(); text != null; text = reader.readLine()) {
             line++;
             if (!text.isBlank()) {
-                return Optional.of(row(line, text, file, ids));
+                Optional<String> json = isEscaped ? CopiedJson.unescaped(text) : Optional.of(text);
+                return json.map(source -> row(line, source, file, ids))
+                        .or(() -> Optional.of(new Row.Rejected(line, "a backslash begins no escape of COPY")));
             }
         }
         return Optional.empty();

@@ -12,7 +12,7 @@ final class JsonTable {
     private JsonTable() {}
 
     static void requireNone(TextFile file) throws IOException {
-        try (Rows rows = new JsonRows(file, new Ids.ByLine(""))) {
+        try (Rows rows = new JsonRows(file, new Ids.ByLine(""), false)) {
             if (rows.next().orElse(null) instanceof Row.Document only
                     && rows.next().isEmpty()
                     && BulkAction.of(only.source()).isEmpty()

@@ -128,7 +128,7 @@ public final class LoadCommand implements Callable<Integer> {
             return 0;
         }
         Gateways nodes = Gateways.ofOneCluster(http, name);
-        try (var turn = new FirstLoadTurn(nodes)) {
+        try (var turn = new FirstLoadTurn(nodes, ids)) {
             return loadThrough(nodes, ids, turn);
         }
     }
@@ -200,13 +200,11 @@ public final class LoadCommand implements Callable<Integer> {
         Map<String, String> added =
                 new LinkedHashMap<>(data.columnTypes(field -> existing.types().containsKey(field)
                         || options.types.containsKey(field)
-                        || newFields.hasTemplateForStrings(field)));
+                        || newFields.hasTemplateForStrings(field)
+                        || newFields.isInObjectWithOwnRule(field)));
         added.putAll(options.types);
         added.keySet().removeAll(existing.types().keySet());
-        // An object that is mapped may have its own rule for new fields.
-        added.keySet()
-                .removeIf(field -> !options.types.containsKey(field)
-                        && existing.mappings().path("properties").has(field.replaceFirst("\\..*", "")));
+        added.keySet().removeIf(field -> !options.types.containsKey(field) && newFields.isInObjectWithOwnRule(field));
         return added;
     }
 

@@ -13,11 +13,13 @@ import java.util.Map;
 final class NewFields {
     private static final int MOST_REMEMBERED = 10_000;
 
+    private final JsonNode mappings;
     private final boolean isDynamic;
     private final List<JsonNode> rules;
     private final Map<List<String>, JsonNode> byPathAndKind = new HashMap<>();
 
     NewFields(JsonNode mappings) {
+        this.mappings = mappings;
         isDynamic = mappings.findValues("dynamic").stream().anyMatch(JsonNode::asBoolean);
         rules = mappings.path("dynamic_templates")
                 .valueStream()
@@ -53,6 +55,18 @@ final class NewFields {
                         .map(rule -> rule.path("mapping"))
                         .findFirst()
                         .orElseGet(() -> Json.MAPPER.createObjectNode().put("type", kind)));
+    }
+
+    /** Whether the path has come to a mapped object that says more than which fields it has, such as what becomes of new ones. */
+    boolean isInObjectWithOwnRule(String path) {
+        JsonNode object = mappings;
+        for (String key : path.split("\\.", -1)) {
+            object = object.path("properties").path(key);
+            if (object.size() > (object.has("properties") ? 1 : 0)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     boolean hasTemplateForStrings(String path) {

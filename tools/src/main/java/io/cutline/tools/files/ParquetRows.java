@@ -17,7 +17,9 @@ import java.sql.SQLException;
 import java.sql.Timestamp;
 import java.time.DateTimeException;
 import java.time.LocalDateTime;
+import java.time.LocalTime;
 import java.time.OffsetDateTime;
+import java.time.format.DateTimeFormatter;
 import java.util.Base64;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -153,6 +155,7 @@ final class ParquetRows implements Rows {
                 }
                 yield toJson(name, time.toLocalDateTime());
             }
+            case LocalTime time -> nodes.textNode(DateTimeFormatter.ISO_LOCAL_TIME.format(time));
             case OffsetDateTime time -> nodes.textNode(time.toInstant().toString());
             case String text when isInstant(text) -> toJson(name, OffsetDateTime.parse(text.replace(' ', 'T')));
             case Blob bytes -> nodes.textNode(text(name, bytes.getBytes(1, (int) bytes.length())));

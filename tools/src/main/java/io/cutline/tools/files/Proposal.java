@@ -41,6 +41,9 @@ final class Proposal {
     private static final Map<String, String> NARROWER =
             Map.of("double", "long", "text", "keyword", "date_nanos", "date", NESTED, EMPTY);
 
+    /** A dynamic index takes this for a date too. */
+    private static final Pattern SLASHED = Pattern.compile("\\d{4}/\\d\\d/\\d\\d( \\d\\d:\\d\\d:\\d\\d)?");
+
     private static final Pattern FRACTION = Pattern.compile("-?(0|[1-9]\\d*)\\.\\d+");
 
     /** ISO 8601 with a T or a space, as {@link DateSpelling#isIso} takes it. JSON is stored as it was written, so its field must read both. */
@@ -180,12 +183,19 @@ final class Proposal {
 
     /** For a dynamic index, which would take any string for text that is not ISO 8601 to the letter. It settles the other kinds itself. */
     Map<String, String> typesOfStrings() throws Ambiguity {
-        requireNoDoubt(name -> typeOfField(name).equals("keyword"));
+        requireNoDoubt(name -> typeOfField(name).equals("keyword")
+                && !SLASHED.matcher(seen.get(name).get("keyword").text()).matches());
         Map<String, String> types = new LinkedHashMap<>();
         seen.keySet().stream()
                 .filter(name -> spaced.contains(name) && DATES.contains(typeOfField(name)))
-                .forEach(name -> types.put(name, withFormat(name, typeOfField(name))));
+                .forEach(name -> types.put(
+                        name, withFormat(name, typeOfField(name) + (isInAnArray(name) ? FieldSpec.ARRAY : ""))));
         return types;
+    }
+
+    /** A dynamic index makes no nested fields. */
+    private boolean isInAnArray(String name) {
+        return seen.keySet().stream().anyMatch(outer -> name.startsWith(outer + "."));
     }
 
     private void requireNoDoubt(Predicate<String> isGuessed) throws Ambiguity {

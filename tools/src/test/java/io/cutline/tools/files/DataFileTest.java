@@ -120,6 +120,8 @@ class DataFileTest {
                 arguments("v\n1900-01-01 00:19:32+00:19:32\n", "{v=date} {'v':'1900-01-01T00:00:00Z'}"),
                 arguments("v\n31-JAN-2024 1:05 pm\n", "{v=date} {'v':'2024-01-31T13:05:00Z'}"),
                 arguments("k,n\n1,10\n2,20\n3,30\n", "{k=long, n=long} {'k':1,'n':10} {'k':2,'n':20} {'k':3,'n':30}"),
+                arguments("{\"v\":\"C:\\\\Users\"}", "{v=keyword} {'v':'C:\\\\Users'}"),
+                arguments("{\"v\":\"\\\\t\\n\"}", "{v=keyword} {'v':'\\\\t\\n'}"),
                 arguments("v\n4 May 2024\n", "{v=date} {'v':'2024-05-04'}"));
     }
 
@@ -264,6 +266,11 @@ class DataFileTest {
     }
 
     @Test
+    void aBadFirstLineDoesNotMakeDocumentsOfHits() throws IOException {
+        assertThat(read(json("{broken|{'_id':1,'_source':{'n':1}}"), "")).startsWith("{n=long} Rejected");
+    }
+
+    @Test
     void bothHalvesOfAnUpsertAreSeen() throws IOException {
         String update = "{'update':{'_id':1}}|{'doc':{'v':{'a':1},'t':'2024-01-01'},'upsert':{'v':{'b':1},'t':'%s'}}";
         assertThat(read(json(update.formatted("2024-01-01T00:00:00.123456Z")), ""))
@@ -326,6 +333,20 @@ class DataFileTest {
                         "'v':['a','b']} {'n':2,'v':[]}"),
                 arguments("v\n2024-03-04\n2024-31-01\n", "line 3", "--date-format yyyy-dd-MM", "{'v':'2024-04-03'}"),
                 arguments("v\tw\n\\N\t\\\\N\n", "line 2", "--type w=keyword", "{'w':'\\\\N'}"),
+                arguments("Ada,unknown\nBo,5\n", "line 1", "--columns v,n --null unknown", "{'v':'Ada'}"),
+                arguments(
+                        "Ada,Rome,soon\nBo,Rome,5\n",
+                        "line 1",
+                        "--columns v,w,n --null soon",
+                        "{'v':'Ada','w':'Rome'}"),
+                arguments("A-17,soon\nB-4,5\n", "line 1", "--columns v,n --null soon", "{'v':'A-17'}"),
+                arguments(
+                        "a@b.example,soon\nbo@c.example,5\n",
+                        "line 1",
+                        "--columns v,n --null soon",
+                        "{'v':'a@b.example'}"),
+                arguments("{\"v\":\\n\"a\\\\tb\"}", "line 1", "--backslashes", "'a\\tb'"),
+                arguments("{\"v\":\"C:\\\\temp\"}", "line 1", "--no-backslashes", "'C:\\\\temp'"),
                 arguments("v\n01/2024\n", "line 2", "--date-format MM/yyyy", "{'v':'2024-01-01'}"),
                 arguments("v\nJan-24\n", "line 2", "--date-format MMM-yy", "{'v':'2024-01-01'}"),
                 arguments("v\nQ3-2024\n", "line 2", "--date-format QQQ-yyyy", "{'v':'2024-07-01'}"),
@@ -593,6 +614,7 @@ class DataFileTest {
                         "{'t': '2024-01-01 01:00:00.000001+01'::timestamptz_ns} AS v",
                         "",
                         "{v.t=date_nanos} {'v':{'t':'2024-01-01T00:00:00.000001Z'}}"),
+                arguments("time '10:00' AS v", "", "{'v':'10:00:00'}"),
                 arguments("'DE'::blob AS v", "--bytes TEXT", "{'v':'DE'}"),
                 arguments("'DE'::blob AS v", "--bytes BASE64", "{'v':'REU='}"),
                 arguments("map(['DE'::blob], [1]) AS v", "--bytes TEXT", "{'v':{'DE':1}}"));
