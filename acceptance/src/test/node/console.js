@@ -282,6 +282,31 @@ async function chartsAndNeverReadsDataAsMarkup() {
   assert.equal(await page.locator('main img').count(), 0);
 }
 
+async function chartsInTheZoneOfTheTable() {
+  await run("SET TIME ZONE 'Asia/Tokyo'");
+  await see('#settings', 'Asia/Tokyo');
+  await run("SELECT timestamptz '2026-01-01' + i * interval '1 month' AS month, i + 40 AS n FROM generate_series(0, 2) AS i");
+  await see('figcaption', 'by month');
+  const { width } = await page.locator('.u-over').boundingBox();
+  await page.locator('.u-over').hover({ position: { x: width / 2, y: 50 } });
+  await see('.u-value', '41');
+  assert.match((await texts('.u-value'))[0], /^2026-02-01 12:00am/);
+  await page.click('#settings button');
+  await untilCount('#settings button', 0);
+}
+
+async function offersANameForEveryIndexThatWasReadAtTheCut() {
+  await run('SELECT count(*) + 50000 FROM parts');
+  await see('td', '52000');
+  await page.click('#pin');
+  await run('SELECT count(*) + 60000 FROM parts JOIN makers USING (maker)');
+  await see('td', '62000');
+  await page.click('#name');
+  assert.deepEqual((await page.inputValue('#naming-indices')).split(', ').sort(), ['makers', 'parts']);
+  await page.click('#naming-cancel');
+  await page.click('#pin');
+}
+
 async function chartsEveryRowOrSaysWhichItDoesNot() {
   await run(`SELECT * FROM (VALUES (date '2024-01-01', 1), (NULL, 20), (date '2024-02-01', NULL), (date '2024-03-01', 4)) AS t(month, n)`);
   await see('figcaption', 'by month');
@@ -371,8 +396,10 @@ async function fitsAThousandNodes() {
 
 try {
   for (const step of [opensWithAStrictPolicy, opensWithTheSchemaAndAnExample, keepsAHistory, keepsNoPasswordAndNothingForTheNextUser,
-    completes, marksErrorsInPlace, keepsValuesExact, pinsACut, namesACut, pinningRunsNothing, showsNoAnswerOfAnotherCutThanThePinnedOne,
-    keepsAndShowsSettings, namingIsNotCalledOffOnceItIsSent, chartsAndNeverReadsDataAsMarkup, chartsEveryRowOrSaysWhichItDoesNot,
+    completes, marksErrorsInPlace, keepsValuesExact, pinsACut, namesACut,
+    offersANameForEveryIndexThatWasReadAtTheCut, pinningRunsNothing, showsNoAnswerOfAnotherCutThanThePinnedOne,
+    keepsAndShowsSettings, namingIsNotCalledOffOnceItIsSent, chartsAndNeverReadsDataAsMarkup, chartsInTheZoneOfTheTable,
+    chartsEveryRowOrSaysWhichItDoesNot,
     drawsThePlan, cancels, showsAFailover, takesNoFailureForAnEmptyList, showsReshapes, fitsAThousandNodes]) {
     console.log(step.name);
     await step();

@@ -37,7 +37,7 @@ export function chart({ columns, rows }) {
     const axis = bottomAxis(columnsAlong({ ...columns[0], i: 0 }, spare, groups, rows), rows);
     const { series, omissions } = toSeries(rows, axis, groups, values);
     along.textContent = ` by ${axis.name}, a series for each `;
-    remarks.textContent = axis.isTime ? 'Times are in UTC.' : '';
+    remarks.textContent = axis.isTime ? 'Times are as in the table.' : '';
     omitted.textContent = omissions.length > 0 ? `Not drawn: ${omissions.join('; ')}.` : '';
     draw(picture, axis, series);
   };
@@ -62,11 +62,20 @@ function bottomAxis(columns, rows) {
     const offset = type === 'timestamp without time zone' ? 'Z' : '';
     const place = row => (isTime ? Date.parse(row[0] + offset) / 1000 : parseFloat(row[0]));
     const xs = [...new Set(rows.map(place))].filter(Number.isFinite).sort((a, b) => a - b);
-    return { name, isTime, xs, place, whyNot: `with no ${name} to draw` };
+    return { name, isTime, xs, place, offsetAt: offsetsOf(rows, place), whyNot: `with no ${name} to draw` };
   }
   const labelOf = row => columns.map(({ i }) => label(row[i])).join(', ');
   const labels = [...new Set(rows.map(labelOf))].slice(0, MOST_LABELS);
   return { name, labels, xs: labels.map((_, i) => i), place: row => labels.indexOf(labelOf(row)), whyNot: `beyond the first ${MOST_LABELS} labels` };
+}
+
+/** Gives the seconds east of UTC at a time, by the last row up to then. The session's zone may be one that the browser does not know. */
+function offsetsOf(rows, place) {
+  const known = rows.map(row => ({ at: place(row), offset: /T.*([-+])(\d\d):(\d\d)$/.exec(row[0]) }))
+    .filter(({ at }) => Number.isFinite(at))
+    .map(({ at, offset }) => ({ at, seconds: offset ? Number(`${offset[1]}60`) * (60 * offset[2] + Number(offset[3])) : 0 }))
+    .sort((a, b) => a.at - b.at);
+  return time => (known.findLast(({ at }) => at <= time) ?? known[0])?.seconds ?? 0;
 }
 
 /** The largest series, each with a value or null for every position, and words for every row that is not drawn. */
@@ -108,7 +117,7 @@ function draw(picture, axis, series) {
   const options = {
     width: 100,
     height: 100,
-    tzDate: seconds => uPlot.tzDate(new Date(seconds * 1000), 'Etc/UTC'),
+    tzDate: seconds => uPlot.tzDate(new Date((seconds + axis.offsetAt(seconds)) * 1000), 'Etc/UTC'),
     cursor: axis.labels ? { drag: { x: false }, points: { show: false }, y: false } : { y: false },
     scales: {
       x: axis.labels ? { time: false, range: [-0.5, axis.xs.length - 0.5] } : { time: axis.isTime },

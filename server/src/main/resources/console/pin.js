@@ -48,8 +48,8 @@ export class Pin {
 
   /** Takes the cut of the answer on the screen, or null. */
   offer(cut) {
-    // A cut that was pinned by its id alone has named no index to renew it by.
-    if (this.#pinned && !this.#pinned.name && cut?.id === this.#pinned.id) this.#pinned.seq_no ??= cut.seq_no;
+    // A name is offered for every index that has been read at the pinned cut. One that was pinned by its id alone has none yet.
+    if (this.#pinned && !this.#pinned.name && cut?.id === this.#pinned.id) this.#pinned.seq_no = { ...this.#pinned.seq_no, ...cut.seq_no };
     this.#offered = cut;
     this.#show();
   }
