@@ -22,8 +22,10 @@ Refusing instead would stop every write whenever the metadata lacks a majority.
 
 **A wrong step.** At first any time that was found during a check made its query begin again. Beside a peer whose clock runs fast, a long query would never have ended. A loss is now dated from when the voters last vouched, as it was for two peers.
 
-**Tests.** `SecondClockTest.aLeaseDecidesNothingOnTheWordOfGuestsOfOneHost`, with the others up to 2.5 s away, and the two cases after it.
+**A regression** was found by a model's independent test (865). A leader 2.8 s from two voters of three waited so long for every batch, which stalled writes through sound nodes. Voters that take over a second are now waited for once, as silent ones are.
 
-**The cost.** Where most voters are distant, writes and queries wait a round trip to them, beside their own work. When most voters fall silent, each node's requests stall once for 3 s, where it was at most 1 s. Nothing was timed.
+**Tests.** `SecondClockTest.aLeaseDecidesNothingOnTheWordOfGuestsOfOneHost`, with the others up to 2.5 s away, and the three cases after it.
 
-**Left.** A lapsed lease is still used if the woken nodes reach too few voters for 3 s, or only voters that have restarted meanwhile. Above 16 nodes, so is a leader's whose voucher woke with it.
+**The cost.** Where most voters are up to a second away, writes and queries wait a round trip to them, beside their own work. When most voters fall silent, each node's requests stall once for 3 s, where it was at most 1 s. Nothing was timed.
+
+**Left.** A lapsed lease is still used if the woken nodes reach too few voters for 3 s, or only voters that have restarted meanwhile, or had found the voters slow before they were suspended. Above 16 nodes, so is a leader's whose voucher woke with it.

@@ -25,7 +25,7 @@ import java.util.stream.Stream;
  * only for a caller that gets no reply otherwise. Callers share their probes. Thread-safe.
  *
  * <p>The nearest peer may share this node's host, and so its stops. Where three others are up, two must therefore vouch for each {@link #check}.
- * Where a lease decides, {@link VoterClocks} must too. If those stay silent, they are not waited for again until they have been heard.
+ * Where a lease decides, {@link VoterClocks} must too. If those are silent or slow, they are not waited for again until they are prompt.
  */
 public final class SecondClock implements OtherClocks {
     /** When callers have waited this long, more peers are asked. So a peer that turns slow or dies costs about this much, once. */
@@ -42,6 +42,9 @@ public final class SecondClock implements OtherClocks {
     private static final long MOST_SHARING_NANOS = Duration.ofMillis(2).toNanos();
 
     private static final long WRITE_OFF_AFTER_NANOS = Duration.ofMillis(400).toNanos();
+
+    /** Voters that take longer are waited for once. A leader that waited so long for each batch would stall its shards. */
+    private static final long MOST_PROMPT_NANOS = Duration.ofSeconds(1).toNanos();
 
     /** A voter can speak only for the time since it was first heard. */
     private static final long MEET_VOTERS_AFTER_NANOS = Duration.ofMinutes(1).toNanos();
@@ -176,8 +179,13 @@ public final class SecondClock implements OtherClocks {
             if (peers.hear(reading, scheduler.nanoTime())) {
                 voterClocks.hear(reading.node(), reading.sentNanos());
             }
-            if (votersOutOfReach) {
-                votersOutOfReach = !voterClocks.vouchFor(scheduler.nanoTime() - CATCH_UP_PATIENCE.toNanos(), voters());
+            long promptNanos = scheduler.nanoTime() - MOST_PROMPT_NANOS;
+            boolean haveAnsweredLate = !waiters.isEmpty()
+                    && waiters.getFirst().needsVoters()
+                    && waiters.getFirst().sinceNanos() < promptNanos
+                    && voterClocks.vouchFor(waiters.getFirst().beganNanos(), voters());
+            if (votersOutOfReach || haveAnsweredLate) {
+                votersOutOfReach = !voterClocks.vouchFor(promptNanos, voters());
             }
             outOfReach = false;
             if (reading.rpc().name().equals(Peer.PROBE.name())) {

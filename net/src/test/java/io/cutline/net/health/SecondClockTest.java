@@ -371,6 +371,16 @@ class SecondClockTest {
     }
 
     @Test
+    void distantVotersAreWaitedForOnce() {
+        growAroundAHost(5, 2).forEach(far -> sim.network().slowDown("a", far, Duration.ofMillis(2800)));
+        for (Duration wait : List.of(PATIENCE, MOMENT, PATIENCE, MOMENT)) {
+            CompletableFuture<?> checked = clock.catchUpWith(a.nanoTime());
+            sim.run(wait);
+            assertThat(checked).isCompleted();
+        }
+    }
+
+    @Test
     void aSilentMajorityIsWaitedForOnceUntilItIsBack() {
         List<String> others = growAroundAHost(5, 2);
         others.forEach(far -> node(far).pause());
