@@ -9,6 +9,8 @@ Found by a model's independent record of clients, with `refreshed_write_is_missi
 **The fix.** The inquiry that a refresh sends to every node names the indices, each with its cut. A node then takes no earlier cut for a query of one. So the join waits for a cut with both, and fails if none comes.
 That also covers a node which missed the cut, and confirmed with a later one that leaves the index out. The writers of one cut still share one inquiry.
 
+A model's independent test then began a transaction on the stale index alone, and joined the other afterwards (860). So an older cut is handed out without the indices that were refreshed since.
+
 **Test.** `CutServiceTest.aJoinWithAnIndexThatCutsLeaveOutTakesNoCutFromBeforeARefresh`.
 
 **The cost.** While cuts leave one index out, its joins with an index that is being refreshed wait or fail, where they had been stale. The names travel from wire level 10 on.

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Predicate;
 
 /**
  * A sequence number for every shard of some indices, all as of one real instant.
@@ -51,6 +52,12 @@ public record Cut(
 
     Cut after(long version) {
         return new Cut(id, indices, version, ancestors);
+    }
+
+    Cut without(Predicate<UUID> isLeftOut) {
+        Map<UUID, Numbers> rest = new LinkedHashMap<>(indices);
+        rest.keySet().removeIf(isLeftOut);
+        return new Cut(id, rest, metadataVersion, ancestors, name, postedVersion);
     }
 
     Cut postedIn(long version) {

@@ -60,6 +60,8 @@ final class CutBoard implements Cuts {
     /** By index, the cut that has the writes of its last refresh. An older one may still be the newest that covers another index too. */
     private final Map<UUID, Long> refreshedIds = new HashMap<>();
 
+    private long newestRefreshedId = Long.MIN_VALUE;
+
     private final Set<Lease> leases = new LinkedHashSet<>();
     private final List<Waiter> waiters = new ArrayList<>();
     private volatile Map<UUID, Long> silentGroupMillis = Map.of();
@@ -90,21 +92,37 @@ final class CutBoard implements Cuts {
                 .filter(found -> !wanted.latest() || found.beforeNanos() > waiter.sinceNanos())
                 .filter(found -> found.beforeNanos() > waiter.sinceNanos()
                         || ageOf(found, scheduler.nanoTime()).compareTo(wanted.maxStaleness()) <= 0)
-                .filter(_ -> !expectsFresher(waiter));
+                .filter(_ -> !expectsFresher(waiter))
+                .map(this::withoutRefreshed);
+    }
+
+    /** A transaction may go on to read any index of its cut. */
+    private DatedCut withoutRefreshed(DatedCut found) {
+        Cut cut = found.cut();
+        return cut.id() >= newestRefreshedId
+                ? found
+                : new DatedCut(cut.without(index -> isRefreshedAfter(cut, index)), found.beforeNanos());
     }
 
     synchronized void noteRefreshed(Map<UUID, Long> leastIds) {
-        leastIds.forEach((index, id) -> refreshedIds.merge(index, id, Math::max));
+        leastIds.forEach((index, id) -> {
+            refreshedIds.merge(index, id, Math::max);
+            newestRefreshedId = Math.max(newestRefreshedId, id);
+        });
     }
 
     private Optional<IndexInfo> refreshedAfter(Cut cut, List<IndexInfo> indices) {
         for (IndexInfo index : indices) {
-            Long leastId = refreshedIds.get(index.uuid());
-            if (leastId != null && cut.id() < leastId && cut.sharesHistoryWith(leastId)) {
+            if (isRefreshedAfter(cut, index.uuid())) {
                 return Optional.of(index);
             }
         }
         return Optional.empty();
+    }
+
+    private boolean isRefreshedAfter(Cut cut, UUID index) {
+        Long leastId = refreshedIds.get(index);
+        return leastId != null && cut.id() < leastId && cut.sharesHistoryWith(leastId);
     }
 
     private boolean isNewEnough(Cut cut, long leastId) {

@@ -107,6 +107,9 @@ class CutServiceTest {
         assertThat(visible).isCompletedWithValue(true);
         assertThatThrownBy(() -> acquire(world.wanted(false, "a", "b"), Duration.ofSeconds(13)))
                 .hasMessageContaining("index [a] has been refreshed since");
+        assertThat(acquire(world.wanted(false, "b"), Duration.ZERO).cut().covers(world.state.requireIndex("a")))
+                .as("what a transaction holds")
+                .isFalse();
         assertThat(acquire(world.wanted(false, "a"), Duration.ZERO).ageMillis()).isLessThan(400);
     }
 
