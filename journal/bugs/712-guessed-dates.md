@@ -6,11 +6,15 @@ Found by a model's independent test of the core, with `late_field_guesses_an_amb
 
 **The cause.** Every reading of a stored source fell back on the JDK's guess, which is meant for a date that an import or an earlier build had accepted in that field.
 
-**The fix.** `DateGuesses` says where a guess is allowed, and the shard binds it around every reading, so no caller chooses.
-- A field that is younger than some of the shard's rows allows none. The date is a misfit there: queries name the document, and `ignore_malformed` reads NULL. A backup sees that NULL, so a restore keeps the field late.
+**The fix.** There is one reading, and it notes a guess as it notes a misfit.
+- In a field that is younger than some of the shard's rows, a guess is a misfit: queries name the document. That holds under the field's `ignore_malformed` too, as it does for a write. Only the session's setting reads the guess.
 - From wire level 10 on, an update whose merged source needs a guess has its patch read as a `PUT` would be.
-- Replicas may know less or more of which fields are late, so that never decides whether a write is taken. A copy that brings a guess into a late field is stored, and the shard forgets that the field had fitted.
+- A backup asks at its cut whether some field has such a misfit. The restore then maps the fields after the documents, so that it is one again.
 - What earlier builds found of late dates is forgotten once. New commits write those numbers with a plus sign, which 5ab525a0 reads too.
+
+**A first fix was undone.** It read such a date as NULL, by a scoped value around every reading. A model's independent test broke that three ways. A restore compares instants, so a backup with a nested late date
+could not be restored (862), and nor could an earlier release's, which records the guess (863). And during an upgrade an update stored the guess on old replicas and NULL on new ones, for good (864).
+So the columns keep what the releases store, and only the check is new.
 
 | option | why not |
 | --- | --- |
@@ -18,8 +22,8 @@ Found by a model's independent test of the core, with `late_field_guesses_an_amb
 | An option on late fields, in the mapping | It would mend no field that exists, and a restore, which maps fields late, would be refused its documents |
 | Check the patch before it is logged | A field can be mapped between that check and the entry |
 
-**Tests.** `OneReadingTest` and `FittingFieldsTest`. `ZoneEditionsTest` had asserted the guess in a late field, and now asserts NULL.
+**Tests.** `OneReadingTest`, `FittingFieldsTest`, and `BackupTest.anAmbiguousDate…`.
 
-**The cost.** An ambiguous date that `import` brings to a late field is an error when it is read, where it was a guess. After the upgrade, the first query of a late date field parses the sources once more.
+**The cost.** An ambiguous date that `import` or a restore brings to a late field may be an error when it is read, where it was a guess. A backup counts each column of dates once more. After the upgrade, the first query of a late date field parses the sources once more.
 
 **Left.** Until `finish-upgrade` an update still takes such a date. Rows from below wire level 8 are read as their build did, in late fields too.

@@ -100,6 +100,29 @@ class BackupTest {
     }
 
     @Test
+    void anAmbiguousDateThatIsOlderThanItsFieldIsStillAMisfitAfterARestore() throws IOException {
+        String twice = "\"2024-11-03T01:30[America/New_York]\"";
+        String mapping =
+                "{\"properties\": {%1$s\"lines\": {\"type\": \"nested\", \"properties\": {%1$s\"n\": {\"type\": \"long\"}}}}}";
+        rest.put("/vague", "{\"mappings\": " + mapping.formatted("") + "}").require();
+        rest.put("/vague/_doc/1", "{\"at\": %1$s, \"lines\": [{\"at\": %1$s}]}".formatted(twice))
+                .require();
+        rest.put("/vague/_mapping", mapping.formatted("\"at\": {\"type\": \"date\"}, "))
+                .require();
+        String launcher = Program.HOME.resolve("bin/cutline").toString();
+        String folder = dir.resolve("backup").toString();
+
+        Program.run(Map.of(), launcher, "backup", "--http=" + cluster.node(0).http(), folder, "vague")
+                .require();
+        Program.run(Map.of(), launcher, "restore", "--http=" + fresh.node(0).http(), folder, "vague")
+                .require();
+
+        for (String table : List.of("vague", "\"vague.lines\"")) {
+            assertThat(fresh.rest(0).sql("SELECT at FROM " + table).body()).contains("42804", "the date is ambiguous");
+        }
+    }
+
+    @Test
     void rowsComeOnlyFromTheClusterThatHttpNames() throws IOException {
         rest.put("/twin", "{}").require();
         fresh.rest(0).put("/twin", "{}").require();

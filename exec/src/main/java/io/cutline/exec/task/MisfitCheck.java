@@ -7,6 +7,7 @@ import io.cutline.core.data.Mapping;
 import io.cutline.core.data.Table;
 import io.cutline.shard.Misfit;
 import io.cutline.shard.ShardStore;
+import io.cutline.shard.document.FieldFit;
 import io.cutline.shard.document.RereadDates;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -66,7 +67,9 @@ final class MisfitCheck {
                 dates.add(Mapping.Field.of(column).column());
             }
             Mapping.Field.of(column).withThoseAround().stream()
-                    .filter(field -> !field.has(FieldOption.IGNORE_MALFORMED) && !Table.isPosition(field))
+                    // An ambiguous date is well formed, so it is never passed over.
+                    .filter(field -> !field.has(FieldOption.IGNORE_MALFORMED) || RereadDates.holdsDates(field))
+                    .filter(field -> !Table.isPosition(field))
                     .forEach(field -> fields.add(field.column()));
         }
     }
@@ -92,8 +95,10 @@ final class MisfitCheck {
         throw ErrorCode.DATATYPE_MISMATCH.error(
                 "document [%s] of index [%s] has a value from before field [%s] was mapped, which does not fit it: %s. "
                         .formatted(misfit.id(), index, field.name(), misfit.reason()),
-                "Mend or delete the document. To read such values as NULL, give the field \"ignore_malformed\": true, ",
-                "or SET cutline.ignore_malformed = on");
+                misfit.reason().equals(FieldFit.AMBIGUOUS)
+                        ? "Write it with an offset, or delete the document. To take a guess, "
+                        : "Mend or delete the document. To read such values as NULL, give the field \"ignore_malformed\": true, or ",
+                "SET cutline.ignore_malformed = on");
     }
 
     private void refuseDate(String id, Column field) {

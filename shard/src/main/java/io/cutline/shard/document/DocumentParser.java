@@ -158,14 +158,16 @@ public final class DocumentParser {
     /**
      * As {@link #parse}, for a stored source that has been patched. The patch must fit. What it left alone may be older than
      * its field, and is null if it does not fit.
+     *
+     * @param takesGuesses whether the patch may send a date that is ambiguous, as below wire level 10
      */
-    public Cells parsePatched(byte[] source, byte[] patch) {
+    public Cells parsePatched(byte[] source, byte[] patch, boolean takesGuesses) {
         Cells fitting = newFields == null ? byTemplate(source) : null;
         if (fitting != null) {
             return fitting;
         }
         Reading reading = read(source, paths, Reading.Purpose.STORE_AGAIN);
-        if (reading.metMisfit() || newFields != null) {
+        if (reading.metMisfit() || newFields != null || (reading.metGuess() && !takesGuesses)) {
             Object[] sent = parse(patch);
             reading.misfits().forEach((position, refusal) -> {
                 if (sent[position] != null) {

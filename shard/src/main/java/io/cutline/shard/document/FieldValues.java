@@ -413,20 +413,15 @@ final class FieldValues {
         DateFormats usual = coerces ? DateFormats.DEFAULT : DateFormats.ISO;
         DateFormats own = formats == null ? usual : formats;
         Instant instant = (byShippedRules ? PinnedZones.SHIPPED.call(() -> own.parse(text)) : own.parse(text))
-                .or(() -> isNew ? Optional.empty() : guess(own, text))
+                .or(() -> isNew
+                        ? Optional.empty()
+                        : PinnedZones.SHIPPED.call(() -> ZoneEdition.JDK.call(() -> own.parse(text))))
                 .orElseThrow(() -> refusal(
                         formats == null
                                 ? "not an ISO 8601 date"
                                 : "not a date of the format " + field.options().get(FieldOption.FORMAT)));
         require(!instant.isBefore(FIRST) && !instant.isAfter(LAST), "out of range");
         return instant;
-    }
-
-    /** What builds before wire level 8 made of a date that is ambiguous. */
-    private Optional<Instant> guess(DateFormats own, String text) {
-        Optional<Instant> guess = PinnedZones.SHIPPED.call(() -> ZoneEdition.JDK.call(() -> own.parse(text)));
-        require(guess.isEmpty() || DateGuesses.areAllowedIn(field), "the date is ambiguous; write it with an offset");
-        return guess;
     }
 
     private String withoutExponent(JsonParser json) throws IOException {

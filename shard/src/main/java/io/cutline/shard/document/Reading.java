@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.data.FieldType;
 import io.cutline.core.data.Pairing;
 import io.cutline.core.data.SqlArray;
 import io.cutline.core.data.Table;
@@ -107,6 +108,8 @@ final class Reading {
 
     private boolean metMisfitElement;
 
+    private boolean metGuess;
+
     /** By the name of a nested field, for the whole source. */
     private final Map<String, Integer> elementCounts;
 
@@ -173,6 +176,11 @@ final class Reading {
 
     boolean metMisfit() {
         return metMisfitElement || !misfits.isEmpty();
+    }
+
+    /** Whether some value is a date that a client could not write, because it is ambiguous. */
+    boolean metGuess() {
+        return metGuess;
     }
 
     boolean metUnmapped() {
@@ -319,6 +327,7 @@ final class Reading {
                 .readWhole(paths.field(position).name() + '.');
         metUnmapped |= element.metUnmapped;
         metMisfitElement |= element.metMisfit();
+        metGuess |= element.metGuess;
         if (purpose != Purpose.QUERY) {
             set(position, get(position) instanceof Long count ? count + 1 : 1L);
             return;
@@ -333,7 +342,7 @@ final class Reading {
         for (int position : positions) {
             if (misfits.isEmpty() || !misfits.containsKey(position)) {
                 try {
-                    take(position, paths.field(position).read(json, purpose == Purpose.ACCEPT), inArray);
+                    take(position, valueFor(paths.field(position)), inArray);
                 } catch (CutlineException refusal) {
                     misfit(position, refusal);
                 }
@@ -341,6 +350,19 @@ final class Reading {
         }
         if (json.hasToken(JsonToken.START_OBJECT)) {
             skip();
+        }
+    }
+
+    private Object valueFor(FieldValues field) throws IOException {
+        try {
+            return field.read(json, true);
+        } catch (CutlineException refusal) {
+            if (purpose == Purpose.ACCEPT || field.sqlType() != FieldType.DATE.sqlType()) {
+                throw refusal;
+            }
+            Object guess = field.read(json, false);
+            metGuess = true;
+            return guess;
         }
     }
 

@@ -65,16 +65,6 @@ public final class RereadDates {
         return new Mapping.Field(field.name(), field.type(), options);
     }
 
-    /** The field of dates that was given to {@link #of}, or else this one. */
-    public static Mapping.Field originOf(Mapping.Field field) {
-        if (!isReread(field.column())) {
-            return field;
-        }
-        Map<FieldOption, String> options = new TreeMap<>(field.options());
-        options.remove(FieldOption.IGNORE_ABOVE);
-        return new Mapping.Field(field.name(), field.type(), options);
-    }
-
     /** Whether {@link #of} made it. Such a column is read once, and costs a parse of every source, so it is never built ahead of need. */
     public static boolean isReread(Column column) {
         return column.field()

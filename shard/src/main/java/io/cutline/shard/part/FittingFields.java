@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
  * sources, and changes no answer. Thread-safe.
  *
  * <p>Once writes are checked against a field, only an update of a misfit makes another. So if one reader of that time sees none, no
- * later one does. The exception is a copy with an ambiguous date, for which see {@link #doubting}.
+ * later one does. A copy may still bring an ambiguous date, whose guess is then as right as its refusal.
  */
 final class FittingFields {
     private static final long UNKNOWN = Long.MAX_VALUE;
@@ -111,20 +111,6 @@ final class FittingFields {
     private static boolean takesEveryString(Mapping.Field field) {
         return field.type() == FieldType.TEXT
                 || (field.type() == FieldType.KEYWORD && field.has(FieldOption.IGNORE_ABOVE));
-    }
-
-    /** What is known once the rows through {@code seqNo} may have a new misfit in this field. */
-    FittingFields doubting(Column column, long seqNo) {
-        int position = columns.positionOf(column);
-        if (position < 0) {
-            return this;
-        }
-        long[] checked = checkedFrom.clone();
-        long[] fits =
-                IntStream.range(0, checked.length).mapToLong(fitsFrom::get).toArray();
-        checked[position] = seqNo + 1;
-        fits[position] = UNKNOWN;
-        return new FittingFields(columns, checked, fits, isOfEarlierBuild);
     }
 
     private long fitsFrom(int position, Column column) {

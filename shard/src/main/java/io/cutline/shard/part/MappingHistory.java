@@ -7,7 +7,6 @@ import io.cutline.core.data.Type;
 import io.cutline.core.expr.value.PinnedZones;
 import io.cutline.core.expr.value.ZoneEdition;
 import io.cutline.core.wire.Codec;
-import io.cutline.shard.document.RereadDates;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.HashMap;
@@ -223,36 +222,16 @@ public final class MappingHistory {
         }
     }
 
-    /** For a row that is stored. */
     public RowZones zonesAt(long seqNo) {
-        return new RowZones(editionAt(seqNo), pinnedZones, this::allowsGuesses);
+        return new RowZones(seqNo < shippedZonesFrom ? ZoneEdition.JDK : ZoneEdition.SHIPPED, pinnedZones);
     }
 
     /**
-     * For the writes of an entry, from {@code seqNo} through at most {@code lastSeqNo}. Replicas may differ on which fields are late, so
-     * that must not decide whether a write is taken. Only as for {@link #change}.
-     */
-    public RowZones zonesOfWrites(long seqNo, long lastSeqNo) {
-        return new RowZones(editionAt(seqNo), pinnedZones, field -> {
-            if (!allowsGuesses(field)) {
-                Parsed now = parsed;
-                FittingFields doubted = now.fitting().doubting(field.column(), lastSeqNo);
-                parsed = new Parsed(now.columns(), now.fromSeqNos(), doubted);
-            }
-            return true;
-        });
-    }
-
-    private ZoneEdition editionAt(long seqNo) {
-        return seqNo < shippedZonesFrom ? ZoneEdition.JDK : ZoneEdition.SHIPPED;
-    }
-
-    /**
-     * A field that is younger than some rows cannot tell a date that it accepted from one that an update has carried on, so it guesses at
-     * neither. One that was mapped before the shipped rules has always guessed.
+     * A field that is younger than some rows cannot tell an ambiguous date that it accepted from one that an update has carried on, so
+     * neither fits. One that was mapped before the shipped rules has always guessed.
      */
     public boolean allowsGuesses(Mapping.Field field) {
-        return !fitting().isLateSince(RereadDates.originOf(field).column(), shippedZonesFrom);
+        return !fitting().isLateSince(field.column(), shippedZonesFrom);
     }
 
     /** An array, or a field that an older build has turned from a number into a string, or the like, stays in the sources. */

@@ -19,6 +19,7 @@ final class MisfitRows {
 
     private final Part part;
     private final Column column;
+    private final boolean allowsGuesses;
     private final ReentrantLock lock = new ReentrantLock();
 
     /** Whether or not they have been superseded, so that it serves every reader. */
@@ -29,6 +30,7 @@ final class MisfitRows {
     MisfitRows(Part part, Column column) {
         this.part = part;
         this.column = column;
+        allowsGuesses = part.history.allowsGuesses(Mapping.Field.of(column));
     }
 
     /** The first that a reader at this number sees. */
@@ -56,7 +58,7 @@ final class MisfitRows {
     }
 
     private void testMore(int rows) {
-        FieldFit fit = new FieldFit(Mapping.Field.of(column));
+        FieldFit fit = fit();
         try {
             Part.Sources sources = part.sourcesFor(column);
             int row = tested;
@@ -73,8 +75,12 @@ final class MisfitRows {
         }
     }
 
+    private FieldFit fit() {
+        return new FieldFit(Mapping.Field.of(column), allowsGuesses);
+    }
+
     private Misfit describe(int row) {
-        FieldFit fit = new FieldFit(Mapping.Field.of(column));
+        FieldFit fit = fit();
         try {
             Object[] id = new Object[1];
             part.readText(Column.ID, new int[] {row}, 1, id, 0, _ -> true);

@@ -2,7 +2,6 @@ package io.cutline.shard.store;
 
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
-import io.cutline.core.data.Mapping;
 import io.cutline.core.date.ZoneNameMatching;
 import io.cutline.core.memory.Turns;
 import io.cutline.shard.Shard;
@@ -10,18 +9,14 @@ import io.cutline.shard.Version;
 import io.cutline.shard.Write;
 import io.cutline.shard.WriteResult;
 import io.cutline.shard.document.Cells;
-import io.cutline.shard.document.DateGuesses;
 import io.cutline.shard.document.DocumentParser;
 import io.cutline.shard.document.Patch;
 import io.cutline.shard.feed.Seal;
 import io.cutline.shard.part.Newest;
 import io.cutline.shard.part.RowZones;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.apache.lucene.util.BytesRef;
 
@@ -41,7 +36,6 @@ final class EntryApplier {
     private final View view;
     private final DocumentParser parser;
     private final RowZones zones;
-    private final Predicate<Mapping.Field> storedGuesses;
     private final int wireLevel;
     private final long term;
     private final Turns.Turn turn;
@@ -49,15 +43,11 @@ final class EntryApplier {
     private Progress progress;
     private long rewrittenBytes;
 
-    /**
-     * @param storedGuesses the fields in which a stored date may be guessed
-     * @param turn grows with what the updates rewrite, which the entry's own size does not tell
-     */
+    /** @param turn grows with what the updates rewrite, which the entry's own size does not tell */
     EntryApplier(
             View view,
             DocumentParser parser,
             RowZones zones,
-            Predicate<Mapping.Field> storedGuesses,
             Progress before,
             Shard.Stamp stamp,
             Turns.Turn turn,
@@ -65,7 +55,6 @@ final class EntryApplier {
         this.view = view;
         this.parser = parser;
         this.zones = zones;
-        this.storedGuesses = storedGuesses;
         this.wireLevel = stamp.wireLevel();
         this.term = stamp.term();
         this.turn = turn;
@@ -227,24 +216,11 @@ final class EntryApplier {
         byte[] before = narrow != null ? narrow : row.part().source(row.row(), reads);
         rewrittenBytes += before.length;
         Patch.Result patched = parsing(() -> patch.applyTo(before));
-        Cells cells = parsing(() -> cellsOfPatched(patched.source(), update.doc()));
+        Cells cells = parsing(() -> parser.parsePatched(patched.source(), update.doc(), wireLevel < 10));
         // An import takes back a document that still has the number it gave it, and a noop would keep that.
         return patched.changed() || !update.detectNoop() || parser.mapping().isBeingImported()
                 ? put(update.id(), old, cells, number)
                 : new WriteResult.Unchanged(old.version());
-    }
-
-    /** From wire level 10 on a patch may send no ambiguous date. One that it leaves alone is read as it was in the old row. */
-    private Cells cellsOfPatched(byte[] source, byte[] patch) {
-        List<Mapping.Field> guessed = new ArrayList<>();
-        Cells cells = DateGuesses.call(zones.guesses().and(guessed::add), () -> parser.parsePatched(source, patch));
-        if (guessed.isEmpty()) {
-            return cells;
-        }
-        if (wireLevel >= 10) {
-            parser.parse(patch);
-        }
-        return Cells.of(source, DateGuesses.call(storedGuesses, () -> parser.parseStored(source)));
     }
 
     /** What sub-fields add to a document of this size, which its entry's size does not tell either. */

@@ -117,13 +117,12 @@ final class ShardState {
                 history.pinZones(PinnedZones.decode(rules));
             }
         }
-        RowZones zones = history.zonesOfWrites(progress.maxSeqNo() + 1, progress.maxSeqNo() + writes.size());
+        RowZones zones = history.zonesAt(progress.maxSeqNo() + 1);
         if (zones.goByThisJdk()
                 && writes.stream().anyMatch(write -> !write.sources().isEmpty())) {
             history.doubtDates();
         }
-        EntryApplier applier =
-                new EntryApplier(view, parser, zones, history::allowsGuesses, progress, stamp, turn, reads);
+        EntryApplier applier = new EntryApplier(view, parser, zones, progress, stamp, turn, reads);
         long wideBefore = view.openMemtable().wideBytes();
         List<WriteResult> results = new ArrayList<>(writes.size());
         try {

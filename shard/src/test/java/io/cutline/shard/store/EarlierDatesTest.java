@@ -139,8 +139,7 @@ class EarlierDatesTest {
                         FieldType.DATE,
                         Map.of(FieldOption.COERCE, "", FieldOption.NULL_VALUE, PARIS.replace('\'', '"')))
                 .column());
-        assertThat(new RowZones(ZoneEdition.JDK, Optional.of(OTHER_JDK), _ -> true)
-                        .call(() -> parser.apply(json("{'at': null}"))))
+        assertThat(new RowZones(ZoneEdition.JDK, Optional.of(OTHER_JDK)).call(() -> parser.apply(json("{'at': null}"))))
                 .isEqualTo(IN_LAGOS);
         assertThat(parser.apply(json("{'at': null}"))).isEqualTo(IN_PARIS);
     }

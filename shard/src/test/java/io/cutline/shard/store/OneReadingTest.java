@@ -69,13 +69,13 @@ class OneReadingTest {
                 isArray ? date(Map.of(FieldOption.FORMAT, "yyyy-MM-dd HH:mm z", FieldOption.ARRAY, "")) : AT;
         Mapping mapped = new Mapping(List.of(late));
         applies(10, Mapping.EMPTY, create("a", AMBIGUOUS));
-        assertNullAndNamed(late, "a");
+        assertThat(misfitIn(late)).contains("a");
 
         assertThat(applies(10, mapped, update("a", "{'n': 1}"))).isTrue();
-        assertNullAndNamed(late, "a");
+        assertThat(misfitIn(late)).contains("a");
 
         restart();
-        assertNullAndNamed(late, "a");
+        assertThat(misfitIn(late)).contains("a");
 
         applies(10, mapped, update("a", CLEAR));
         assertThat(misfitIn(late)).isEmpty();
@@ -92,19 +92,15 @@ class OneReadingTest {
     }
 
     @Test
-    void aCopyIntoALateFieldIsNamedThoughAReaderHadFoundNoMisfit() throws IOException {
-        applies(10, Mapping.EMPTY, create("a", CLEAR), create("b", CLEAR));
-        applies(10, MAPPED, create("c", CLEAR));
-        assertThat(misfitIn(AT)).isEmpty();
+    void aLateFieldThatIgnoresMalformedValuesStillMindsAnAmbiguousDate() throws IOException {
+        Mapping.Field lenient =
+                date(Map.of(FieldOption.FORMAT, "yyyy-MM-dd HH:mm z", FieldOption.IGNORE_MALFORMED, ""));
+        applies(10, Mapping.EMPTY, create("word", "{'at': 'soon'}"), create("object", "{'at': {'day': 1}}"));
+        assertThat(misfitIn(lenient)).isEmpty();
 
-        assertThat(applies(10, MAPPED, create("d", AMBIGUOUS).readInRound(1))).isTrue();
+        applies(10, Mapping.EMPTY, create("a", AMBIGUOUS));
 
-        assertThat(misfitIn(AT)).contains("d");
-    }
-
-    private void assertNullAndNamed(Mapping.Field field, String id) {
-        assertThat(misfitIn(field)).contains(id);
-        assertThat(valueOf(field)).isNull();
+        assertThat(misfitIn(lenient)).contains("a");
     }
 
     private Object valueOf(Mapping.Field field) {

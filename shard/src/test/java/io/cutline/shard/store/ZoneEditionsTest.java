@@ -19,7 +19,6 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZonedDateTime;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -103,10 +102,7 @@ class ZoneEditionsTest {
             assertThat(results).map(WriteResult.Applied.class::isInstance).containsExactly(true, true, true, false);
             long guessed = 1000 * Instant.parse("2024-11-03T05:30:00Z").toEpochMilli();
             var both = new ScanSpec(List.of(at.column(), date("late").column()), Expr.TRUE, List.of(), List.of(0, 1));
-            // The late field has accepted neither ambiguous date.
-            assertThat(one.rows(both, one.shard.maxSeqNo()))
-                    .containsExactlyInAnyOrder(
-                            List.of(guessed, guessed), Arrays.asList(guessed, null), Arrays.asList(guessed, null));
+            assertThat(one.rows(both, one.shard.maxSeqNo())).hasSize(3).containsOnly(List.of(guessed, guessed));
         }
     }
 

@@ -9,6 +9,7 @@ import java.sql.SQLException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +40,7 @@ final class BackupAttempt {
     private final BackupWriter writer;
     private final Map<String, JsonNode> uuids = new HashMap<>();
     private final Map<String, Tombstones> tombstones = new LinkedHashMap<>();
+    private final Set<String> withAmbiguousDates = new HashSet<>();
     private Optional<Definitions> definitions = Optional.empty();
 
     BackupAttempt(RestClient rest, Set<String> names, CutReader reader, BackupWriter writer) {
@@ -89,8 +91,13 @@ final class BackupAttempt {
             writer.add(document, tombstones.get(document.index()).isEarlier(place));
         });
         Definitions defined = defineOnce(aliases);
-        reader.releaseCut();
         JsonNode cut = reader.cut();
+        for (String name : names) {
+            if (reader.hasLateAmbiguousDate(name, columns.get(name).dates())) {
+                withAmbiguousDates.add(name);
+            }
+        }
+        reader.releaseCut();
         List<Manifest.Index> indices = new ArrayList<>();
         for (String name : names) {
             indices.add(entry(
@@ -211,7 +218,7 @@ final class BackupAttempt {
                 writer.widthsOf(name, false),
                 writer.widthsOf(name, true),
                 contents.documents(),
-                new Manifest.Dates(columns.dates(), contents.dates()),
+                new Manifest.Dates(columns.dates(), contents.dates(), withAmbiguousDates.contains(name)),
                 writer.hasTombstones(name));
     }
 

@@ -46,6 +46,7 @@ final class CutReader implements AutoCloseable {
     private final Node node;
     private final Connection connection;
     private boolean mayBeClone = true;
+    private boolean knowsMisfits;
 
     /**
      * @param width how many of the index's fields, from the first, the document fits. It was written before the next was
@@ -82,6 +83,7 @@ final class CutReader implements AutoCloseable {
     private void readMisfitsAsNull() throws SQLException {
         try {
             execute("SET cutline.ignore_malformed = on");
+            knowsMisfits = true;
         } catch (SQLException e) {
             if (!PSQLState.UNDEFINED_OBJECT.getState().equals(e.getSQLState())) {
                 throw e;
@@ -92,6 +94,25 @@ final class CutReader implements AutoCloseable {
     /** The cut of the next read outlasts its statement, which may end on the node before its first row is seen here. */
     void holdNextCut() throws SQLException {
         execute("BEGIN ISOLATION LEVEL REPEATABLE READ");
+    }
+
+    /** At the cut that is held. Such a date is read here as its guess and not as NULL, so no width shows it. */
+    boolean hasLateAmbiguousDate(String index, DateColumns dates) throws SQLException {
+        for (String count : knowsMisfits ? dates.counts(index) : List.<String>of()) {
+            execute("SAVEPOINT misfits; SET LOCAL cutline.ignore_malformed = off");
+            try {
+                execute(count);
+            } catch (SQLException e) {
+                if (!PSQLState.DATATYPE_MISMATCH.getState().equals(e.getSQLState())) {
+                    throw e;
+                } else if (e.getMessage().contains("the date is ambiguous")) {
+                    return true;
+                }
+            } finally {
+                execute("ROLLBACK TO misfits; RELEASE misfits");
+            }
+        }
+        return false;
     }
 
     void releaseCut() throws SQLException {

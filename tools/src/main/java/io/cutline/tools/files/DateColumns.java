@@ -12,6 +12,19 @@ import java.util.stream.Collectors;
 record DateColumns(Map<String, List<String>> byNestedField) {
     static final DateColumns NONE = new DateColumns(Map.of());
 
+    /** For each column, a query that reads it in every shard. */
+    List<String> counts(String index) {
+        return byNestedField.entrySet().stream()
+                .flatMap(table -> table.getValue().stream()
+                        .map(column -> "SELECT count(%s) FROM public.%s"
+                                .formatted(CutReader.quote(column), tableOf(index, table.getKey()))))
+                .toList();
+    }
+
+    private static String tableOf(String index, String nestedField) {
+        return CutReader.quote(nestedField.isEmpty() ? index : index + "." + nestedField);
+    }
+
     /** For each table, a query of one column of text, which has each row's key and dates. */
     List<String> queries(String index) {
         return byNestedField.entrySet().stream()
@@ -21,10 +34,7 @@ record DateColumns(Map<String, List<String>> byNestedField) {
                             .map(column -> ", '|', " + CutReader.quote(column) + "::text")
                             .collect(Collectors.joining());
                     return "SELECT concat(_id%s%s) AS dates FROM public.%s"
-                            .formatted(
-                                    isNested ? ", '|', _position" : "",
-                                    dates,
-                                    CutReader.quote(isNested ? index + "." + table.getKey() : index));
+                            .formatted(isNested ? ", '|', _position" : "", dates, tableOf(index, table.getKey()));
                 })
                 .toList();
     }

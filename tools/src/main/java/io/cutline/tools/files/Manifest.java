@@ -1,5 +1,6 @@
 package io.cutline.tools.files;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.Map;
@@ -74,8 +75,15 @@ record Manifest(
             Dates dates,
             boolean hasTombstones) {}
 
-    /** What the cluster made of an index's dates. */
-    record Dates(DateColumns columns, Fingerprint values) {}
+    /**
+     * What the cluster made of an index's dates.
+     *
+     * @param someAreAmbiguous and older than their field. A restore that mapped it first would accept their guesses
+     */
+    record Dates(
+            DateColumns columns,
+            Fingerprint values,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean someAreAmbiguous) {}
 
     /** Of documents. */
     record File(String name, int width, boolean isEarlier) {
