@@ -62,7 +62,9 @@ with Nodes(range(3), heap="600m") as c:
     must("cut", c.call(0, "PUT", "/_cuts/one", {"indices": ["t"]}))
     answers = set()
     for node in (0, 1, 2, 0, 1, 2):
-        reply = c.sql(node, "SELECT _id, at FROM t ORDER BY _id", cut="one", settings={"cutline.ignore_malformed": "on"})
+        reply = c.sql(
+            node, "SELECT _id, at FROM t ORDER BY _id", cut="one", settings={"cutline.ignore_malformed": "on"}
+        )
         say(f"n{node}", brief(reply))
         if reply[0] != 200:
             end("could not stage: a query failed", 2)
