@@ -145,6 +145,12 @@ public record ClusterState(
                 .orElseThrow(() -> ErrorCode.INDEX_NOT_FOUND.error("no such index [", name, "]"));
     }
 
+    /** As {@link #requireIndex}, for a name that no client has chosen. It finds a hidden index too. */
+    public IndexInfo requireAnyIndex(String name) {
+        requireNoDeletion(name);
+        return index(name).orElseGet(() -> requireIndex(name));
+    }
+
     /** Fails with UNAVAILABLE if an index has this name, and is not the one that had it when a request began. */
     public void requireNoOtherIndex(String name, Optional<UUID> known) {
         Optional<UUID> now = index(name).map(IndexInfo::uuid);

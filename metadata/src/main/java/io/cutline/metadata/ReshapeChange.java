@@ -321,6 +321,7 @@ public sealed interface ReshapeChange {
         return Followers.traded(
                 state,
                 holder.with(old.with(Optional.empty())),
-                follower.with(old.since(turn).openIn(turn).with(Optional.of(moved))));
+                follower.with(
+                        old.reaching(follower.epoch()).since(turn).openIn(turn).with(Optional.of(moved))));
     }
 }

@@ -6,6 +6,7 @@ import io.cutline.cluster.recovery.ReplicaCalls;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.BootClock;
 import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.Followers;
 import io.cutline.metadata.GroupChange;
 import io.cutline.metadata.GroupInfo;
 import io.cutline.metadata.IndexInfo;
@@ -67,9 +68,9 @@ record DataLossOverride(
 
     private Loss decide(String name) throws InterruptedException, ExecutionException {
         Survey survey = Overrides.awaitDecided(
-                this::surveyAll, now -> now.requireIndex(name).groups());
+                this::surveyAll, now -> now.requireAnyIndex(name).groups());
         long surveyedNanos = BootClock.nanoTime();
-        IndexInfo index = survey.state().requireIndex(name);
+        IndexInfo index = survey.state().requireAnyIndex(name);
         List<GroupChange> changes = new Losses(survey, index, new SecureRandom()).changes();
         List<String> absent = changes.stream()
                 .flatMap(change -> change.from().hosts().stream())
@@ -99,7 +100,9 @@ record DataLossOverride(
                 force(change.to(), version, loss.survey());
             }
         }
-        opening.apply(entry.index()).run();
+        if (!Followers.isHidden(entry.index())) {
+            opening.apply(entry.index()).run();
+        }
     }
 
     private Map<String, ReplicaCalls.NodeReport> askPromptly(Set<String> nodes)

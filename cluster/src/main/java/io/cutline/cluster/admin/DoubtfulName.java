@@ -3,7 +3,9 @@ package io.cutline.cluster.admin;
 import io.cutline.cluster.meta.Command;
 import io.cutline.cluster.meta.MetadataClient;
 import io.cutline.cluster.write.FeedCalls;
+import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.BootClock;
+import io.cutline.core.wire.WireLevel;
 import io.cutline.metadata.ClusterState;
 import io.cutline.metadata.Followers;
 import io.cutline.metadata.IndexInfo;
@@ -28,8 +30,14 @@ record DoubtfulName(MetadataClient metadata, FeedCalls calls, Function<String, C
     /** Enough for an election. */
     private static final Duration PATIENCE = Duration.ofSeconds(10);
 
+    /** An earlier build would refuse the entry. */
+    private static final int HIDDEN_LOSS_SINCE = 10;
+
     void settle(String name) throws InterruptedException, ExecutionException {
         ClusterState state = metadata.syncPatiently().get();
+        if (Followers.isHidden(name)) {
+            throw ErrorCode.INDEX_NOT_FOUND.error("no such index [", name, "]");
+        }
         Optional<IndexInfo> doubtful = inDoubt(name, state);
         if (doubtful.isEmpty()) {
             return;
@@ -39,6 +47,16 @@ record DoubtfulName(MetadataClient metadata, FeedCalls calls, Function<String, C
         CompletableFuture<Heard> asked = ask(follower);
         Heard ofHolder = ask(holder).get();
         Heard ofFollower = asked.get();
+        // A holder that is whole is better than a follower that is not, which it has followed.
+        if (!ofHolder.isWhole() && !ofFollower.isWhole() && WireLevel.allows(HIDDEN_LOSS_SINCE)) {
+            acceptingLoss.apply(follower.name()).get();
+            ofFollower =
+                    ask(Followers.of(holder, metadata.state()).orElse(follower)).get();
+            if (!ofFollower.isWhole()) {
+                throw ErrorCode.UNAVAILABLE.error(
+                        "the hidden index of [", name, "] may have later writes, and is not open yet: try again");
+            }
+        }
         if (ofFollower.isWhole()
                 && ofFollower.openedIn()
                         > Math.max(ofHolder.openedIn(), holder.tenureSoFar().openTurn())) {

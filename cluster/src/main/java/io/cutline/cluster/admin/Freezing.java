@@ -50,7 +50,10 @@ final class Freezing implements AutoCloseable {
         return groups.isEmpty()
                 ? Optional.empty()
                 : Optional.of(new Freezing(
-                        metadata, loss, groups, state.requireIndex(loss.index()).epoch()));
+                        metadata,
+                        loss,
+                        groups,
+                        state.requireAnyIndex(loss.index()).epoch()));
     }
 
     private static List<GroupInfo> groupsToFreeze(Command.AcceptLoss loss, ClusterState state) {
@@ -58,7 +61,7 @@ final class Freezing implements AutoCloseable {
                 .filter(change -> !keepsEveryVoter(change, state))
                 .map(GroupChange::from);
         // The next epoch lets a copy open, even if it was the original that answered the survey.
-        Stream<GroupInfo> copied = state.requireIndex(loss.index()).groups().stream()
+        Stream<GroupInfo> copied = state.requireAnyIndex(loss.index()).groups().stream()
                 .filter(group -> LastServed.byLeasedPredecessor(state, group));
         return Stream.concat(losingVoters, copied).distinct().toList();
     }
@@ -92,7 +95,7 @@ final class Freezing implements AutoCloseable {
     /** Ties a loss that was decided after the wait to this freeze. It must give up no more than the operator's command found. */
     Command.AcceptLoss cover(Command.AcceptLoss loss, ClusterState state) {
         List<GroupInfo> needed = groupsToFreeze(loss, state);
-        if (needed.isEmpty() && state.requireIndex(loss.index()).epoch() > epoch) {
+        if (needed.isEmpty() && state.requireAnyIndex(loss.index()).epoch() > epoch) {
             // The replicas have been given up, and only forcing the survivors has to be repeated.
             return loss;
         }

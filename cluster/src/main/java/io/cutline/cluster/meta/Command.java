@@ -221,7 +221,7 @@ public sealed interface Command {
 
         @Override
         public ClusterState applyTo(ClusterState state) {
-            IndexInfo old = state.requireIndex(index);
+            IndexInfo old = state.requireAnyIndex(index);
             if (!changes.stream().map(GroupChange::from).allMatch(old.groups()::contains)) {
                 throw ErrorCode.VERSION_CONFLICT.error(
                         "the groups of index [", index, "] changed meanwhile: look again");

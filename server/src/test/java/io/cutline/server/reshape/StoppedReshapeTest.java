@@ -1,11 +1,13 @@
 package io.cutline.server.reshape;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.cutline.cluster.meta.Command;
 import io.cutline.core.data.Mapping;
 import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.Followers;
 import io.cutline.metadata.GroupInfo;
 import io.cutline.metadata.IndexInfo;
 import io.cutline.metadata.IndexSettings;
@@ -60,8 +62,28 @@ class StoppedReshapeTest {
         requireForce();
     }
 
+    @Test
+    void aHiddenIndexWhoseLossWasAcceptedTakesItsEpochAlong() {
+        state = state.withHistory(state.history().afterLoss(7, state.version() + 1, List.of()));
+        apply(new ReshapeChange.Claim(NAME, reshape().turn()));
+        for (int losses = 0; losses < 2; losses++) {
+            state = new Command.AcceptLoss(Followers.otherName(NAME), List.of(), List.of()).applyTo(state);
+        }
+        apply(new ReshapeChange.Recover(NAME, reshape().turn(), true));
+        int epoch = state.requireIndex(NAME).epoch();
+
+        state = new Command.AcceptLoss(NAME, List.of(), List.of()).applyTo(state);
+
+        assertThat(state.requireIndex(NAME).epoch()).isGreaterThan(epoch);
+        requireForce(state.requireIndex(NAME));
+    }
+
     private void requireForce() {
-        assertThatThrownBy(() -> apply(new ReshapeChange.Discard(NAME, original.uuid(), Optional.empty(), false)))
+        requireForce(original);
+    }
+
+    private void requireForce(IndexInfo holder) {
+        assertThatThrownBy(() -> apply(new ReshapeChange.Discard(NAME, holder.uuid(), Optional.empty(), false)))
                 .hasMessageContaining("force=true");
     }
 
