@@ -143,10 +143,20 @@ public final class ClusterActivity {
         return ask(HISTORY, viewer -> viewer, caller, MOST_LISTED, node -> new History(node, false, List.of()));
     }
 
-    CompletableFuture<List<StatementCosts.OfNode>> costs(Caller caller) {
+    /** Each node sends all that it keeps, since a shape that is cheap on one still counts towards its total. */
+    CompletableFuture<List<List<Object>>> costs(Caller caller) {
         WireLevel.require(WireLevel.of(AskCosts.class), "pg_stat_statements");
-        return ask(
-                COSTS, AskCosts::new, caller, MOST_LISTED, node -> new StatementCosts.OfNode(node, false, List.of()));
+        CostTotals totals = new CostTotals();
+        return CompletableFuture.allOf(askEach(
+                                COSTS,
+                                AskCosts::new,
+                                caller,
+                                Integer.MAX_VALUE,
+                                node -> new StatementCosts.OfNode(node, false, List.of()))
+                        .stream()
+                        .map(reply -> reply.thenAccept(totals::add))
+                        .toArray(CompletableFuture[]::new))
+                .thenApply(_ -> totals.rows());
     }
 
     /** Ends a session, idle or not, and says whether there was one. */
@@ -174,8 +184,15 @@ public final class ClusterActivity {
         return ErrorCode.UNAVAILABLE.error("pid ", processId, " may be on nodes ", silent, ", which did not answer");
     }
 
-    /** Gives a reply for each node that takes queries, and waits for none that is known to be down. */
     private <Q, R> CompletableFuture<List<R>> ask(
+            Rpc<Q, R> rpc, Function<Viewer, Q> request, Caller caller, int most, Function<String, R> silence) {
+        List<CompletableFuture<R>> replies = askEach(rpc, request, caller, most, silence);
+        return CompletableFuture.allOf(replies.toArray(CompletableFuture[]::new))
+                .thenApply(_ -> Lists.map(replies, CompletableFuture::join));
+    }
+
+    /** Gives a reply for each node that takes queries, and waits for none that is known to be down. */
+    private <Q, R> List<CompletableFuture<R>> askEach(
             Rpc<Q, R> rpc, Function<Viewer, Q> request, Caller caller, int most, Function<String, R> silence) {
         List<String> nodes = Stream.concat(
                         Stream.of(transport.self()),
@@ -185,15 +202,13 @@ public final class ClusterActivity {
                 .distinct()
                 .toList();
         Viewer viewer = Viewer.of(caller, Math.ceilDiv(most, nodes.size()));
-        List<CompletableFuture<R>> replies = Lists.map(
+        return Lists.map(
                 nodes,
                 node -> isDown(node)
                         ? CompletableFuture.completedFuture(silence.apply(node))
                         : transport
                                 .call(node, rpc, request.apply(viewer), TIMEOUT)
                                 .exceptionally(_ -> silence.apply(node)));
-        return CompletableFuture.allOf(replies.toArray(CompletableFuture[]::new))
-                .thenApply(_ -> Lists.map(replies, CompletableFuture::join));
     }
 
     private boolean isDown(String node) {

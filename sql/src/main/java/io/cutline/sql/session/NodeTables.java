@@ -43,7 +43,7 @@ record NodeTables(
         Caller caller,
         List<ClusterActivity.Listing> listings,
         List<ClusterActivity.History> histories,
-        List<StatementCosts.OfNode> costs)
+        List<List<Object>> costs)
         implements BaseTables {
     /** The tables that say what exists. The others say how this node is, which it can tell while it is out of touch too. */
     static final Set<String> SCHEMA = Set.of("indices", "fields", "tables", "columns", "keys", "views");
@@ -67,7 +67,7 @@ record NodeTables(
                 tables.contains(ACTIVITY) ? everywhere.list(caller) : CompletableFuture.completedFuture(List.of());
         CompletableFuture<List<ClusterActivity.History>> ended =
                 tables.contains(RECENT) ? everywhere.history(caller) : CompletableFuture.completedFuture(List.of());
-        CompletableFuture<List<StatementCosts.OfNode>> spent =
+        CompletableFuture<List<List<Object>>> spent =
                 tables.contains(STATEMENTS) ? everywhere.costs(caller) : CompletableFuture.completedFuture(List.of());
         return CompletableFuture.allOf(running, ended, spent)
                 .thenApply(
@@ -100,7 +100,7 @@ record NodeTables(
                                         .toList());
                     case ACTIVITY -> everywhere();
                     case RECENT -> recent();
-                    case STATEMENTS -> StatementCosts.table(costs);
+                    case STATEMENTS -> new Table(CostTotals.COLUMNS, costs);
                     case "roles" -> roles(readable);
                     case "members" -> members(readable);
                     default -> null;

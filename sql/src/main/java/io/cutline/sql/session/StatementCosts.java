@@ -1,15 +1,8 @@
 package io.cutline.sql.session;
 
-import static io.cutline.sql.session.NodeTables.bigint;
-import static io.cutline.sql.session.NodeTables.row;
-import static io.cutline.sql.session.NodeTables.text;
-
 import io.cutline.core.access.Caller;
-import io.cutline.core.data.Column;
-import io.cutline.core.data.Type;
 import io.cutline.core.knob.Knob;
 import io.cutline.core.wire.Since;
-import io.cutline.sql.catalog.BaseTables;
 import io.cutline.sql.parse.Token;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -23,7 +16,6 @@ import java.util.function.BooleanSupplier;
 public final class StatementCosts {
     private static final Knob MOST_SHAPES = new Knob("statement_costs.most_shapes", 1000, 20);
     private static final int MOST_CHARACTERS = 1000;
-    private static final double NANOS_PER_MILLI = 1e6;
 
     /**
      * @param cpuNanos on all nodes
@@ -141,53 +133,5 @@ public final class StatementCosts {
                             : token);
         }
         return Token.spell(shown, MOST_CHARACTERS);
-    }
-
-    static BaseTables.Table table(List<OfNode> nodes) {
-        List<List<Object>> rows = new ArrayList<>();
-        for (OfNode node : nodes) {
-            if (!node.answered()) {
-                rows.add(row(
-                        node.node(),
-                        null,
-                        null,
-                        node.node() + ": " + ClusterActivity.SILENT,
-                        null,
-                        null,
-                        null,
-                        null,
-                        null,
-                        null,
-                        null,
-                        null));
-            }
-            for (OfShape shape : node.shapes()) {
-                Cost cost = shape.cost();
-                rows.add(row(
-                        node.node(),
-                        shape.user(),
-                        shape.shape(),
-                        shape.sql(),
-                        cost.calls(),
-                        cost.errors(),
-                        cost.rows(),
-                        cost.elapsedNanos() / NANOS_PER_MILLI,
-                        cost.leastNanos() / NANOS_PER_MILLI,
-                        cost.mostNanos() / NANOS_PER_MILLI,
-                        cost.cpuNanos() / NANOS_PER_MILLI,
-                        cost.waitNanos() / NANOS_PER_MILLI));
-            }
-        }
-        List<Column> columns = new ArrayList<>(List.of(
-                text("node"),
-                text("user_name"),
-                bigint("shape"),
-                text("query"),
-                bigint("calls"),
-                bigint("errors"),
-                bigint("rows")));
-        List.of("elapsed_ms", "least_ms", "most_ms", "cpu_ms", "wait_ms")
-                .forEach(name -> columns.add(new Column(name, Type.DOUBLE)));
-        return new BaseTables.Table(columns, rows);
     }
 }

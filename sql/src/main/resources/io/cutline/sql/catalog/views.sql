@@ -280,14 +280,14 @@ FROM (VALUES (34, 'MAXIMUM CATALOG NAME LENGTH', 63), (30, 'MAXIMUM COLUMN NAME 
              (35, 'MAXIMUM TABLE NAME LENGTH', 255), (10005, 'MAXIMUM IDENTIFIER LENGTH', 255))
          AS s (sizing_id, sizing_name, supported_value);
 
--- A node that did not answer has a row of its own, which says so.
+-- Where a node did not answer, or shapes are left out, a row of its own says so.
 VIEW pg_catalog.pg_stat_statements AS
 SELECT min(r.oid)::oid AS userid, 1::oid AS dbid, true AS toplevel, shape AS queryid, min(query) AS query, sum(calls)::int8 AS calls,
        sum(elapsed_ms) AS total_exec_time, min(least_ms) AS min_exec_time, max(most_ms) AS max_exec_time,
        sum(elapsed_ms) / sum(calls) AS mean_exec_time, sum(rows)::int8 AS rows, user_name AS usename, sum(errors)::int8 AS errors,
        sum(cpu_ms) AS total_cpu_time, sum(wait_ms) AS total_wait_time
 FROM cutline.statements LEFT JOIN pg_catalog.pg_roles AS r ON rolname = user_name
-GROUP BY user_name, shape, CASE WHEN shape IS NULL THEN node END;
+GROUP BY user_name, shape, CASE WHEN shape IS NULL THEN query END;
 
 -- Functions that give a table and take no arguments.
 

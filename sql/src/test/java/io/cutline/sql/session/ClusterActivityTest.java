@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.cutline.core.access.Caller;
 import io.cutline.core.access.Right;
 import io.cutline.core.access.Rights;
+import io.cutline.core.data.Column;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Transport;
+import io.cutline.plan.algebra.Lists;
 import io.cutline.sql.parse.Lexer;
 import io.cutline.sql.session.ClusterActivity.Listing;
 import java.time.Duration;
@@ -16,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ClusterActivityTest {
@@ -82,6 +85,38 @@ class ClusterActivityTest {
         assertThat(first.queries()).extracting(Activity.Running::sql).containsExactly("select 1");
         assertThat(first.gap()).contains("more queries are not listed");
         assertThat(everywhere.list(ANN, 2).join().getFirst().gap()).isEmpty();
+    }
+
+    /** Each of the nodes answers with what this one has run. */
+    @Test
+    void everyNodesCallsOfEveryShapeAreAddedUp() {
+        for (int i = 0; i < 950; i++) {
+            try (var watch = new CancellationToken(node, Duration.ZERO)) {
+                own.begin(
+                        BOB, PID, "", Lexer.statements("SELECT 1 AS shape" + i).getFirst(), watch);
+            }
+        }
+        node.addNodes("b", "c", "d", "e");
+
+        int calls = Lists.map(CostTotals.COLUMNS, Column::name).indexOf("calls");
+        assertThat(everywhere.costs(BOB).join())
+                .hasSize(950)
+                .allMatch(row -> row.get(calls).equals(5L));
+    }
+
+    @Test
+    void shapesThatAreLeftOutHaveARowThatSaysSo() {
+        CostTotals totals = new CostTotals();
+        var once = new StatementCosts.Cost(1, 0, 0, 1, 1, 1, 1, 0);
+        totals.add(new StatementCosts.OfNode(
+                "near",
+                true,
+                IntStream.rangeClosed(0, CostTotals.MOST_SHAPES)
+                        .mapToObj(shape -> new StatementCosts.OfShape("bob", shape, "select", once))
+                        .toList()));
+        assertThat(totals.rows())
+                .hasSize(CostTotals.MOST_SHAPES + 1)
+                .anyMatch(row -> row.contains("more statements are not listed"));
     }
 
     private static final class Loopback implements Transport {

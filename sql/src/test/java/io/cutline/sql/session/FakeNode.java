@@ -27,6 +27,7 @@ import io.cutline.metadata.IndexInfo;
 import io.cutline.metadata.IndexSettings;
 import io.cutline.metadata.MetadataView;
 import io.cutline.metadata.NamedCut;
+import io.cutline.metadata.NodeInfo;
 import io.cutline.metadata.OtherClocks;
 import io.cutline.metadata.ReshapeChange;
 import io.cutline.metadata.SavedViews;
@@ -150,6 +151,13 @@ final class FakeNode implements MetadataView, Cuts, Engine, Transport, Scheduler
 
     void reshape(ReshapeChange change) {
         agreed = change.applyTo(agreed).withVersion(agreed.version() + 1);
+        known = agreed;
+    }
+
+    void addNodes(String... names) {
+        Map<String, NodeInfo> nodes = new TreeMap<>();
+        List.of(names).forEach(name -> nodes.put(name, new NodeInfo(name, "", "", "", "", true, false)));
+        agreed = new ClusterState(agreed.version() + 1, nodes, agreed.indices());
         known = agreed;
     }
 
