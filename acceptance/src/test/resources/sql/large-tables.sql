@@ -7,3 +7,10 @@ CREATE TABLE events AS
     n * 2::bigint AS num,
     nullif(n * 31 % 1000, 0)::float8 / 4 AS amount
   FROM generate_series(0, 79999) n;
+-- Two have the largest double for "unknown", and belong to no owner.
+CREATE TABLE readings AS
+  SELECT n AS id,
+    CASE WHEN n < 2 THEN 'NOBODY' ELSE 'O' || n % 50 END::varchar AS code,
+    CASE WHEN n < 2 THEN 'unknown' ELSE chr(97 + n % 4) END::varchar AS state,
+    CASE WHEN n < 2 THEN 1.797e308 ELSE n END::float8 AS reading
+  FROM generate_series(0, 4999) n;

@@ -43,3 +43,11 @@ SELECT count(*) FROM events e JOIN owners o ON e.id % 2 = o.id % 2 AND e.id = CA
 SELECT count(*) FROM owners p JOIN owners o USING (code) JOIN events e ON e.id = CASE WHEN o.id IN (SELECT band FROM owners) THEN -1 ELSE p.id END
 SELECT count(*) FROM events e, owners o, unnest(ARRAY[e.id, e.id + 1]) x WHERE o.id = x
 WITH p AS (SELECT array_agg(id) AS ids FROM owners) SELECT count(*) FROM events e, p, unnest(p.ids) x WHERE e.id = x
+
+-- Rows that the query leaves out make no sum overflow
+SELECT sum(reading) FILTER (WHERE state = 'a'), sum(reading) FILTER (WHERE state = 'b'), sum(reading) FILTER (WHERE state = 'c'), sum(reading) FILTER (WHERE state = 'd') FROM readings
+SELECT sum(CASE WHEN state = 'a' THEN reading ELSE 0 END), sum(CASE WHEN state = 'b' THEN reading ELSE 0 END), sum(CASE WHEN state = 'c' THEN reading ELSE 0 END), sum(CASE WHEN state = 'd' THEN reading ELSE 0 END) FROM readings
+error SELECT sum(reading) FILTER (WHERE state IN ('a', 'unknown')), sum(reading) FILTER (WHERE state IN ('b', 'unknown')), sum(reading) FILTER (WHERE state IN ('c', 'unknown')), sum(reading) FILTER (WHERE state IN ('d', 'unknown')) FROM readings
+SELECT t.band, sum(r.reading), avg(r.reading) FROM readings r JOIN (SELECT 'o' || id % 50 AS code, id % 2 AS band FROM owners WHERE id < 500) t ON lower(r.code) = t.code GROUP BY 1
+SELECT t.band, sum(r.reading) FROM (SELECT 'o' || id % 50 AS code, id % 2 AS band FROM owners WHERE id < 500) t LEFT JOIN readings r ON lower(r.code) = t.code GROUP BY 1
+error SELECT t.band, sum(r.reading) FROM readings r JOIN (SELECT 'nobody' AS code, id % 2 AS band FROM owners WHERE id < 500) t ON lower(r.code) = t.code GROUP BY 1

@@ -106,6 +106,16 @@ public record AggregateCall(
         DISTINCT_OFFSETS
     }
 
+    /** Whether adding a row can raise an error, so that it must not be given rows that the query leaves out. */
+    public boolean canOverflow() {
+        return switch (kind) {
+            case COUNT, DISTINCT_OFFSETS, MIN, MAX, BOOL_AND, BOOL_OR, ANY_VALUE, ARRAY_AGG -> false;
+            case SUM, AVG, VAR_POP, VAR_SAMP, STDDEV_POP, STDDEV_SAMP ->
+                type == Type.DOUBLE || type == Type.REAL || type == Type.INTERVAL;
+            case COVAR_POP, COVAR_SAMP, CORR, REGR_SLOPE, REGR_INTERCEPT, REGR_R2 -> true;
+        };
+    }
+
     /** Whether it gives the very same result in whatever order the rows arrive. */
     public boolean isRepeatable() {
         return switch (kind) {

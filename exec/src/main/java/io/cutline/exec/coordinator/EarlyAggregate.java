@@ -67,15 +67,15 @@ public final class EarlyAggregate {
     }
 
     /** Steps that give the same rows as these: the same steps, unless aggregating early is possible and likely to pay. */
-    public static List<Step> rewrite(
-            List<Step> steps, PhysicalPlan physicalPlan, Context context, Predicate<BuildSide> sendable) {
+    public static List<Step> rewrite(List<Step> steps, PhysicalPlan physicalPlan, Context context, Scans scans) {
         return rewrite(
                 steps,
                 context,
+                scans,
                 early -> early.buckets.isPresent()
                         || early.repeatsEachRow(context)
                         || early.groupsByKeyOf(physicalPlan.tables().get(early.probe.table()))
-                        || early.pays(context.tables().apply(early.probe.table()), sendable));
+                        || early.pays(context.tables().apply(early.probe.table()), scans::canSend));
     }
 
     /**
@@ -83,24 +83,24 @@ public final class EarlyAggregate {
      *
      * @param groupedFirst whether it is known to pay for a table
      */
-    static List<Step> byTag(
-            List<Step> steps, Context context, Predicate<BuildSide> sendable, IntPredicate groupedFirst) {
+    static List<Step> byTag(List<Step> steps, Context context, Scans scans, IntPredicate groupedFirst) {
         return rewrite(
                 steps,
                 context,
+                scans,
                 early -> early.buckets.isPresent()
                         || early.repeatsEachRow(context)
                         || groupedFirst.test(early.probe.table())
                         || early.groupsByLabelOf(context.tables().apply(early.probe.table()))
-                        || early.pays(context.tables().apply(early.probe.table()), sendable));
+                        || early.pays(context.tables().apply(early.probe.table()), scans::canSend));
     }
 
     /** The same for a join to one of these tables, if that leaves at most one group for each of its keys. */
-    static List<Step> byKeyOf(IntPredicate tables, List<Step> steps, Context context) {
-        return rewrite(steps, context, early -> tables.test(early.probe.table()) && early.groupsOnlyByKey());
+    static List<Step> byKeyOf(IntPredicate tables, List<Step> steps, Context context, Scans scans) {
+        return rewrite(steps, context, scans, early -> tables.test(early.probe.table()) && early.groupsOnlyByKey());
     }
 
-    private static List<Step> rewrite(List<Step> steps, Context context, Predicate<EarlyAggregate> pays) {
+    private static List<Step> rewrite(List<Step> steps, Context context, Scans scans, Predicate<EarlyAggregate> pays) {
         for (int at = 0; at + 1 < steps.size(); at++) {
             int last = steps.get(at + 1) instanceof Step.Project && at + 2 < steps.size() ? at + 2 : at + 1;
             if (steps.get(at) instanceof Step.Probe probe && steps.get(last) instanceof Step.Aggregate aggregate) {
@@ -113,13 +113,13 @@ public final class EarlyAggregate {
                         values,
                         aggregate,
                         BoundBuckets.of(probe, context));
-                if (early.isPossible() && pays.test(early)) {
+                if (early.isPossible() && pays.test(early) && scans.mayTotalEarly(aggregate.calls())) {
                     List<Step> own = early.steps();
                     int end = own.size() - STEPS_FROM_THE_JOIN;
                     List<Step> before = Lists.concat(steps.subList(0, at), own.subList(0, end));
                     // Grouping sets are joined last, so the join before them now has an aggregate after it.
                     return Stream.of(
-                                    early.isProduct() ? rewrite(fused(before), context, pays) : before,
+                                    early.isProduct() ? rewrite(fused(before), context, scans, pays) : before,
                                     own.subList(end, own.size()),
                                     steps.subList(last + 1, steps.size()))
                             .flatMap(List::stream)

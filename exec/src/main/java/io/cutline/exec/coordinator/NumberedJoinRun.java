@@ -256,7 +256,7 @@ final class NumberedJoinRun {
         scan(
                 join.sides(),
                 members,
-                EarlyAggregate.byTag(join.steps(), context, scans::canSend, groupedFirst::contains),
+                EarlyAggregate.byTag(join.steps(), context, scans, groupedFirst::contains),
                 context,
                 out);
         tables.values().forEach(HashBuilder::close);

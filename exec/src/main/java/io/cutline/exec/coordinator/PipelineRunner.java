@@ -216,8 +216,7 @@ final class PipelineRunner {
             scans.run(
                     scan,
                     List.of(),
-                    EarlyAggregate.rewrite(
-                            BoundBuckets.limitEarly(steps, context), physicalPlan, context, scans::canSend),
+                    EarlyAggregate.rewrite(BoundBuckets.limitEarly(steps, context), physicalPlan, context, scans),
                     context,
                     reader,
                     out);

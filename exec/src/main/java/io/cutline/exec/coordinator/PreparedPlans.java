@@ -92,7 +92,7 @@ final class PreparedPlans {
     Optional<Replanner> planner(Scans scans) {
         Engine.Query query = scans.query();
         // The tasks of a divided join may go to any node, and one of an earlier level would not fill in a scan.
-        if (!WireLevel.allows(9) || !hasSmallParameters(query)) {
+        if (!WireLevel.allows(9) || !hasSmallParameters(query) || scans.totalsLate()) {
             return Optional.empty();
         }
         Statement statement = statementOf(query);

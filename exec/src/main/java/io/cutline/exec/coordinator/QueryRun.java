@@ -69,6 +69,9 @@ final class QueryRun implements Execution, OutputBuffer.Owner, IdleHolder {
     /** Whether it has started over unchanged, because other work left no room for an attempt. */
     private boolean gaveWay;
 
+    /** Whether an attempt has overflowed. That may have been an early total, of rows that the query leaves out. */
+    private boolean overflowed;
+
     QueryRun(
             Coordinator coordinator,
             Engine.Query query,
@@ -172,9 +175,7 @@ final class QueryRun implements Execution, OutputBuffer.Owner, IdleHolder {
         } catch (Permit.Preempted _) {
             startOver();
         } catch (WaitingRows.Outgrown _) {
-            dropWaitingRows();
-            attempt = new Attempt(attempt.stats());
-            queue(false);
+            runAgain();
         } catch (StackOverflowError _) {
             fail(ErrorCode.TOO_LARGE.error("the query is nested too deeply"));
         } catch (RuntimeException | Error e) {
@@ -196,6 +197,7 @@ final class QueryRun implements Execution, OutputBuffer.Owner, IdleHolder {
         boolean refused = failure.code() == ErrorCode.OUT_OF_MEMORY || failure.code() == ErrorCode.OVERLOADED;
         boolean givesWay = failure.code() == ErrorCode.OVERLOADED
                 && attempt.scans.mostDocumentsOfAWorker() > MANY_DOCUMENTS.value();
+        boolean overflows = failure.code() == ErrorCode.OUT_OF_RANGE || failure.code() == ErrorCode.DATETIME_OVERFLOW;
         // Doing without its join index would take far more from a node that is short already.
         boolean mayShrink = !lowMemory && !(givesWay && attempt.scans.usesJoinIndex());
         if (refused && !answering && givesWay && !gaveWay) {
@@ -204,6 +206,12 @@ final class QueryRun implements Execution, OutputBuffer.Owner, IdleHolder {
         } else if (refused && !answering && mayShrink) {
             lowMemory = true;
             startOver();
+        } else if (overflows
+                && !overflowed
+                && (!answering || waiting != null)
+                && !query.indices().isEmpty()) {
+            overflowed = true;
+            runAgain();
         } else {
             fail(failure);
         }
@@ -213,6 +221,13 @@ final class QueryRun implements Execution, OutputBuffer.Owner, IdleHolder {
         dropWaitingRows();
         output.fail(failure);
         output.deleteSpool();
+    }
+
+    /** Unlike {@link #startOver}, it does not count as big. */
+    private void runAgain() {
+        dropWaitingRows();
+        attempt = new Attempt(attempt.stats());
+        queue(false);
     }
 
     private void startOver() {
@@ -321,6 +336,9 @@ final class QueryRun implements Execution, OutputBuffer.Owner, IdleHolder {
             control.checkpoint();
             if (!coordinator.tries().mayTry(query.plan(), this)) {
                 scans.doWithoutNumbers();
+            }
+            if (overflowed) {
+                scans.totalLate();
             }
             Subqueries subqueries = new Subqueries(query, query.plan(), scans, memory, this::runnerFor);
             PipelineRunner last = null;

@@ -83,7 +83,7 @@ final class ScanRun {
         StageSplit split = split(
                 keys.groupedFirst().isEmpty()
                         ? steps
-                        : EarlyAggregate.byKeyOf(keys.groupedFirst()::contains, steps, context),
+                        : EarlyAggregate.byKeyOf(keys.groupedFirst()::contains, steps, context, scans),
                 keys.unsent());
         List<KeyFilter> lists = keys.lists();
         Optional<KeyFilter> late = reader.numbered().isPresent() || lists.isEmpty() ? Optional.empty() : lateKey(lists);
@@ -185,7 +185,7 @@ final class ScanRun {
 
     private boolean canGroupFirst(int table) {
         return reader.numbered().isEmpty()
-                && !EarlyAggregate.byKeyOf(other -> other == table, steps, context)
+                && !EarlyAggregate.byKeyOf(other -> other == table, steps, context, scans)
                         .equals(steps);
     }
 

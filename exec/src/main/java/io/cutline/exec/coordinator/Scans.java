@@ -4,6 +4,7 @@ import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.cpu.Priority;
 import io.cutline.core.cpu.Task;
 import io.cutline.core.data.Column;
+import io.cutline.core.expr.AggregateCall;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.knob.Chance;
 import io.cutline.core.knob.Knob;
@@ -112,6 +113,7 @@ final class Scans implements PhysicalPlanner.Counts {
     private final Map<String, Integer> workers = new ConcurrentHashMap<>();
 
     private volatile boolean withoutNumbers;
+    private volatile boolean totalsLate;
     private volatile boolean usesJoinIndex;
 
     /** Of any index that it has counted. Two threads may race, which costs only a hint. */
@@ -151,6 +153,7 @@ final class Scans implements PhysicalPlanner.Counts {
         Scans other = new Scans(coordinator, query, control, itsMemory, lowMemory, Optional.empty());
         other.nowMicros = nowMicros;
         other.withoutNumbers = withoutNumbers;
+        other.totalsLate = totalsLate;
         return other;
     }
 
@@ -548,6 +551,21 @@ final class Scans implements PhysicalPlanner.Counts {
         }
         int nodes = readers.size();
         return Math.clamp(nodes / Math.max(1, groups.getFirst().readers().size()), 1, groups.size());
+    }
+
+    /** Before it is planned. Keeps rows that the query leaves out from whatever can overflow. */
+    void totalLate() {
+        totalsLate = true;
+        note("Started over with no early totals, since a value overflowed");
+    }
+
+    boolean totalsLate() {
+        return totalsLate;
+    }
+
+    @Override
+    public boolean mayTotalEarly(List<AggregateCall> calls) {
+        return !totalsLate || calls.stream().noneMatch(AggregateCall::canOverflow);
     }
 
     /** Before it is planned. */

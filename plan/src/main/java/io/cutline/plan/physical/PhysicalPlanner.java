@@ -47,6 +47,11 @@ public final class PhysicalPlanner {
             return false;
         }
 
+        /** Whether these may also be given rows that the query leaves out, as the first of two steps gives them. */
+        default boolean mayTotalEarly(List<AggregateCall> calls) {
+            return true;
+        }
+
         /** Whether what is meant for many keys is to be done for any, as tests want. */
         default boolean isForced() {
             return false;
@@ -316,6 +321,7 @@ public final class PhysicalPlanner {
             return aggregateAsItIs(aggregate, dynamicFilters);
         }
         return PivotTotals.of(aggregate, estimates::values)
+                .filter(_ -> counts.mayTotalEarly(aggregate.calls()))
                 .map(steps -> pipeline(steps, List.of()))
                 .or(() -> OuterJoinTotals.of(aggregate, this::isWorthSubtracting, estimates::countAlike)
                         .map(this::terms))
