@@ -1,10 +1,12 @@
 package io.cutline.cluster.meta;
 
 import io.cutline.cluster.ticket.Ticket;
+import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.AwakeClock;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
+import io.cutline.core.wire.Codec;
 import io.cutline.core.wire.WireLevel;
 import io.cutline.metadata.ClientPresence;
 import io.cutline.metadata.LeaderTime;
@@ -88,6 +90,12 @@ final class Submitter {
     }
 
     CompletableFuture<Optional<Long>> submitWhile(BooleanSupplier isFresh, Command command, Duration timeout) {
+        try {
+            // What needs a later wire level would fail each attempt alike.
+            Codec.of(Command.class).stream(command, _ -> {});
+        } catch (CutlineException e) {
+            return CompletableFuture.failedFuture(e);
+        }
         Change change = new Change(command, isFresh, timeout);
         CompletableFuture<Optional<MetadataMachine.Outcome>> reply = new CompletableFuture<>();
         Scheduler.Timer timer = scheduler.schedule(patience, () -> reply.complete(Optional.empty()));

@@ -3,9 +3,11 @@ package io.cutline.cluster.meta;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.cluster.NodeConfig;
+import io.cutline.core.access.Limit;
 import io.cutline.core.access.Rights;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.wire.WireLevel;
+import io.cutline.metadata.AccessChange;
 import io.cutline.metadata.ClientPresence;
 import io.cutline.metadata.ClusterState;
 import io.cutline.metadata.CutChange;
@@ -236,6 +238,20 @@ class LateChangesTest {
         try {
             sim.run(Duration.ofSeconds(5));
             aChangeThatAnotherHasPassedIsAppliedOnlyIfItsClientIsStillThere(true);
+        } finally {
+            WireLevel.startProcessAt(WireLevel.NEWEST);
+        }
+    }
+
+    @Test
+    void aChangeThatNeedsALaterWireLevelIsRefusedAtOnce() {
+        WireLevel.startProcessAt(8);
+        try {
+            var role = new AccessChange.PutRole(
+                    "team", AccessChange.Expect.ANYTHING, Optional.empty(), Map.of(Limit.Resource.CPU_SHARE, 3L));
+            CompletableFuture<Long> change = submit("n1", new Command.ChangeAccess(List.of(role), Optional.empty()));
+            assertThat(change).isCompletedExceptionally();
+            assertThat(change.exceptionNow()).hasMessageContaining("needs wire level 9");
         } finally {
             WireLevel.startProcessAt(WireLevel.NEWEST);
         }

@@ -57,6 +57,14 @@ public final class WireLevel {
         return since == null ? OLDEST : since.value();
     }
 
+    public static int of(Enum<?> constant) {
+        try {
+            return of(constant.getDeclaringClass().getField(constant.name()));
+        } catch (NoSuchFieldException e) {
+            throw new LinkageError("an enum lacks its constant", e);
+        }
+    }
+
     /** The least level at which it may be encoded. */
     static int neededFor(AnnotatedElement member) {
         Since since = member.getAnnotation(Since.class);

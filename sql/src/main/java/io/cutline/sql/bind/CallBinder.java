@@ -86,6 +86,15 @@ final class CallBinder {
     }
 
     Expr valueOrSet(Term.Call call) {
+        ViewLevel level = binder.views().level();
+        level.requireName(call.name());
+        if (call.name().equals("current_setting") && call.args().size() > 1) {
+            level.require(9, "a second argument of current_setting");
+        }
+        return level.checked(bound(call));
+    }
+
+    private Expr bound(Term.Call call) {
         if (Typing.isAggregate(call.name())) {
             Supplier<Expr> binding = () -> {
                 Expr value = aggregate(call, operands::bind);

@@ -83,6 +83,7 @@ final class CatalogBinder {
         if (found.isEmpty() && VIEW_SCHEMAS.contains(schema) && (parts.size() > 1 || name.startsWith("pg_"))) {
             throw SqlException.unsupported("the system catalog " + schema + "." + name, table.at());
         }
+        found.ifPresent(_ -> binder.views().level().requireName(name));
         read |= found.isPresent();
         if (found.isPresent() && VIEW_SCHEMAS.contains(schema)) {
             binder.noteOtherText();

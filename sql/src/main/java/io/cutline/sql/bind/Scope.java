@@ -89,6 +89,17 @@ record Scope(Scope parent, Names names, Map<String, Output> with, String clause,
                 .map(column -> new Field(table, column.value(), column.object()));
     }
 
+    /** Whether a name means a function's whole row, where that is not the {@code value} of JSON's elements. */
+    boolean isWholeRow(Term.Name name) {
+        String first = name.parts().getFirst();
+        return name.parts().size() == 1
+                && scalar(first).isPresent()
+                && !table(first).orElseThrow().getFirst().name().equals("value")
+                && outwards()
+                        .allMatch(scope -> Names.find(scope.names.fields(), first, name.at())
+                                .isEmpty());
+    }
+
     List<Field> expand(Term.Star star) {
         if (star.table().isEmpty()) {
             if (names.tables().isEmpty() && names.fields().isEmpty()) {

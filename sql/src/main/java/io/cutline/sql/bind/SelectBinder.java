@@ -88,6 +88,13 @@ final class SelectBinder {
             throw ErrorCode.UNSUPPORTED.error(
                     "random() beside a set-returning function is not supported: put that in FROM");
         }
+        if (!grouping.randoms().isEmpty()
+                && (grouping.hasAggregates()
+                        || !select.groupBy().isEmpty()
+                        || select.having() != null
+                        || !grouping.windows().inputs().isEmpty())) {
+            binder.views().level().require(10, "random() beside groups or windows");
+        }
         UnaryOperator<Expr> overRows = value -> value;
         if (grouping.hasAggregates() || !select.groupBy().isEmpty() || select.having() != null) {
             for (int i = 0; i < values.size(); i++) {
@@ -353,6 +360,7 @@ final class SelectBinder {
      * @param tying the first of the keys: those that the query has written
      */
     private Node withTies(Node input, List<SortKey> tying, List<SortKey> keys, Expr offset, Expr limit) {
+        binder.views().level().require(9, "WITH TIES");
         Typing typing = binder.typing();
         Ref rank = workspace.fresh(Type.BIGINT);
         var all = new WindowCall.Frame(

@@ -8,6 +8,7 @@ import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.Op;
 import io.cutline.core.expr.typing.Typing;
 import io.cutline.core.expr.value.Casts;
+import io.cutline.core.wire.WireLevel;
 import io.cutline.plan.algebra.Lists;
 import io.cutline.plan.algebra.Node;
 import io.cutline.plan.algebra.Subquery;
@@ -246,13 +247,14 @@ final class TermBinder {
 
     Expr expr(Term term) {
         Grouping groups = scope.aggregates();
-        return groups != null && groups.hasSets() ? groups.written().add(withNow(built(term))) : built(term);
+        Expr value = binder.views().level().checked(built(term));
+        return groups != null && groups.hasSets() ? groups.written().add(withNow(value)) : value;
     }
 
     private Expr built(Term term) {
         binder.step();
         return Binder.at(term.at(), () -> switch (term) {
-            case Term.Name name -> binder.name(scope.column(name).value());
+            case Term.Name name -> column(name);
             case Term.Numeral numeral -> number(numeral.text());
             case Term.Text text -> Typing.string(text.value());
             case Term.Truth truth -> truth.value() ? Expr.TRUE : Expr.FALSE;
@@ -373,6 +375,7 @@ final class TermBinder {
     }
 
     private Expr castToObject(Term.Cast cast) {
+        binder.views().level().requireName(cast.type());
         Expr value = bind(cast.operand());
         ObjectType from = objectOf(cast.operand());
         if (scope.aggregates() != null
@@ -429,6 +432,12 @@ final class TermBinder {
         } else if (!OPPOSITES.containsKey(symbol)) {
             Field first = field(left);
             Field second = field(right);
+            List<Type> types = List.of(first.value().type(), second.value().type());
+            if ((symbol.equals("+") && types.containsAll(List.of(Type.TIME, Type.UNKNOWN)))
+                    || ((symbol.equals("%") || symbol.equals("<->"))
+                            && types.stream().allMatch(Type.UNKNOWN::equals))) {
+                binder.views().level().require(10, "the operator " + symbol + " on this untyped literal");
+            }
             if ((symbol.equals("%") || symbol.equals("<->"))
                     && (first.value().type() == Type.TEXT
                             || second.value().type() == Type.TEXT
@@ -469,6 +478,14 @@ final class TermBinder {
         boolean isEnd = place instanceof Expr.Literal literal
                 && Long.valueOf(Integer.MAX_VALUE).equals(literal.value());
         return placesOf(array).countsFromZero() && !isEnd ? typing.operator("+", place, Typing.number("1")) : place;
+    }
+
+    private Expr column(Term.Name name) {
+        Field field = scope.column(name);
+        if (!WireLevel.allows(10) && scope.isWholeRow(name)) {
+            binder.views().level().require(10, "a function's whole row");
+        }
+        return binder.name(field.value());
     }
 
     /** A value by which rows are ordered or grouped. */

@@ -53,6 +53,11 @@ final class ViewBinder {
         return parsed.keySet().stream().map(state.views()::get).toList();
     }
 
+    /** What may be bound just now. The views that a new one reads have been stored already. */
+    ViewLevel level() {
+        return defining.isPresent() && !isInside() ? ViewLevel.IN_FORCE : ViewLevel.ANY;
+    }
+
     boolean isInside() {
         return !open.isEmpty();
     }

@@ -1,6 +1,7 @@
 package io.cutline.sql.parse;
 
 import io.cutline.core.expr.Op;
+import io.cutline.core.expr.value.Letters;
 import io.cutline.sql.parse.Token.Kind;
 import java.util.ArrayList;
 import java.util.List;
@@ -264,6 +265,9 @@ final class TermParser {
         String collation = tokens.label();
         if (!BYTEWISE_COLLATIONS.contains(collation)) {
             throw SqlException.unsupported("the collation \"" + collation + '"', at);
+        }
+        if (collation.equals("pg_c_utf8")) {
+            Letters.requireUnicode("the collation \"pg_c_utf8\"");
         }
         return new Term.Collated(left, !collation.equals("default") && !collation.equals("pg_c_utf8"), at);
     }

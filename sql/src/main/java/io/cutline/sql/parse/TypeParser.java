@@ -1,5 +1,6 @@
 package io.cutline.sql.parse;
 
+import io.cutline.core.wire.WireLevel;
 import io.cutline.sql.parse.Token.Kind;
 import java.util.List;
 import java.util.Set;
@@ -88,6 +89,7 @@ final class TypeParser {
 
     /** The type under one of the standard's domains. */
     private String domainBase() {
+        WireLevel.require(9, "a type of information_schema");
         int at = tokens.at();
         String name = tokens.label();
         return switch (name) {

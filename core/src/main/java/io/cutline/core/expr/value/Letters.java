@@ -34,6 +34,11 @@ public enum Letters {
         return WireLevel.allows(UNICODE_SINCE) ? UNICODE : ASCII;
     }
 
+    /** For what an earlier build refuses, and would otherwise be answered by the letters of ASCII. */
+    public static void requireUnicode(String what) {
+        WireLevel.require(UNICODE_SINCE, what);
+    }
+
     public int lower(int character) {
         if (character < END_OF_ASCII || this == ASCII) {
             return character >= 'A' && character <= 'Z' ? character - 'A' + 'a' : character;

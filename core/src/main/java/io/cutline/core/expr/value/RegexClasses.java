@@ -73,6 +73,9 @@ record RegexClasses(Letters letters, boolean ignoresCase) {
     Spelling spellingOf(List<String> items) {
         Map<String, UnicodeSet> matched = new LinkedHashMap<>();
         for (String item : items) {
+            if (ignoresCase && letters == Letters.ASCII && item.chars().anyMatch(c -> c >= 0x80)) {
+                Letters.requireUnicode("ignoring the case of a regular expression with characters outside ASCII");
+            }
             if (isSpelledOut(item)) {
                 matched.computeIfAbsent(item, this::matchedBy);
             }
