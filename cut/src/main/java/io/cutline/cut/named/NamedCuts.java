@@ -26,6 +26,7 @@ import java.util.random.RandomGenerator;
 /** Makes, lists and deletes named cuts, from any node. Futures fail with a {@link CutlineException}. Thread-safe. */
 public final class NamedCuts {
     private static final int SWEEPS_FOR_A_REQUEST = 5;
+    private static final int ATTEMPTS_AT_THE_PRESENT = 10;
 
     private final PinHost host;
     private final Steps steps;
@@ -57,11 +58,22 @@ public final class NamedCuts {
      */
     public CompletableFuture<NamedCut> make(
             String name, Function<ClusterState, List<IndexInfo>> indices, OptionalLong cutId) {
+        return make(name, indices, cutId, cutId.isPresent() ? 1 : ATTEMPTS_AT_THE_PRESENT);
+    }
+
+    /** A name that moves meanwhile spoils an attempt. The next one picks the indices afresh. */
+    private CompletableFuture<NamedCut> make(
+            String name, Function<ClusterState, List<IndexInfo>> indices, OptionalLong cutId, int attempts) {
         UUID pin = new UUID(random.nextLong(), random.nextLong());
-        return newestState().thenCompose(state -> {
-            Naming naming = new Naming(steps, cuts, clock, name, pin, indices.apply(state));
-            return cutId.isPresent() ? naming.ofEarlier(cutId.getAsLong()) : naming.ofThePresent();
-        });
+        return newestState()
+                .thenCompose(state -> {
+                    Naming naming = new Naming(steps, cuts, clock, name, pin, indices.apply(state));
+                    return cutId.isPresent() ? naming.ofEarlier(cutId.getAsLong()) : naming.ofThePresent();
+                })
+                .exceptionallyCompose(
+                        failure -> attempts > 1 && CutlineException.of(failure).code() == ErrorCode.CUT_DOES_NOT_COVER
+                                ? make(name, indices, cutId, attempts - 1)
+                                : CompletableFuture.failedFuture(failure));
     }
 
     /**

@@ -66,16 +66,16 @@ final class Views {
     }
 
     /** One whose name is in use is left to that, and one that lacks a table is left out. So is any that reads either, unless that is unchanged. Gives whether the cluster now has them all. */
-    static boolean restore(RestClient rest, List<View> views) {
+    static boolean restore(RestClient rest, List<View> views, List<String> indices) {
         Set<String> existing = views.isEmpty()
                 ? Set.of()
                 : read(rest).stream().map(View::statement).collect(Collectors.toSet());
         Set<String> restored = new HashSet<>();
         for (View view : views) {
             Optional<String> obstacle = existing.contains(view.statement())
-                    ? Optional.empty()
+                    ? missedIndex(rest, view, indices)
                     : restored.containsAll(view.views())
-                            ? rest.sql(view.statement()).refusal()
+                            ? create(rest, view, indices)
                             : Optional.of("it reads a view that was not");
             if (obstacle.isEmpty()) {
                 restored.add(view.name());
@@ -85,5 +85,29 @@ final class Views {
             }
         }
         return restored.size() == views.size();
+    }
+
+    /** Only the cluster can say what a statement's names stand for, so one that misses its indices is dropped again. */
+    private static Optional<String> create(RestClient rest, View view, List<String> indices) {
+        return rest.sql(view.statement()).refusal().or(() -> {
+            Optional<String> obstacle = missedIndex(rest, view, indices);
+            obstacle.ifPresent(
+                    _ -> rest.sql("DROP VIEW " + CutReader.quote(view.name())).require());
+            return obstacle;
+        });
+    }
+
+    /** A restored index that the view read in the backup, and does not now, because an alias has passed to another. */
+    private static Optional<String> missedIndex(RestClient rest, View view, List<String> indices) {
+        List<String> reached = rest.sql("SELECT indices FROM cutline.views WHERE view_name = $1", view.name())
+                .require()
+                .at("/rows/0/0")
+                .valueStream()
+                .map(JsonNode::asText)
+                .toList();
+        return view.indices().stream()
+                .filter(index -> indices.contains(index) && !reached.contains(index))
+                .findFirst()
+                .map(index -> "its tables no longer stand for " + index);
     }
 }
