@@ -6,7 +6,9 @@
 
 **The cause.** A look-up sorted each large segment that lacked postings, and the cache then evicted those, with their codes, for the next segment's.
 
-**The fix.** The cache gives up idle columns first, then postings, and codes last. Once a large segment that is being read has lost arrays, none is sorted for 30 s, and look-ups scan its codes. Meanwhile idle columns leave the native memory, postings there make way for codes, and idle projections go.
+**The fix.** The cache gives up idle columns first, then postings, and codes last. Once a large segment that is being read has lost arrays, none is sorted for 15 s unless there is room to spare, and look-ups scan its codes. Meanwhile idle columns leave the native memory, postings there make way for codes, and idle projections go.
+
+**A wrong turn.** At first none was sorted for 30 s, whatever the room. One eviction in a cold start then left the model's `buyer` queries scanning for that long.
 
 **It costs** the bound on the rows that a list of keys visits, during a shortage.
 

@@ -251,7 +251,7 @@ public final class CachedColumn {
         if (hasTooManyElements()) {
             return;
         }
-        if (withPostings && !(isLarge() && cache.isShort())) {
+        if (withPostings && (!isLarge() || cache.hasRoomToSort())) {
             postings(source.rows());
         } else if (!field.column().type().isArray()) {
             load(source.rows());
@@ -369,8 +369,7 @@ public final class CachedColumn {
             postingsUsedAtTick = cache.tick();
         }
         Postings known = postings;
-        if (known == null && isLarge() && cache.isShort()) {
-            // They would be evicted before they had repaid their sort.
+        if (known == null && isLarge() && !cache.hasRoomToSort()) {
             return null;
         }
         if (known == null || known.rows() < rows) {

@@ -8,8 +8,8 @@ import io.cutline.core.memory.MemoryPool;
 import io.cutline.core.memory.MemoryUse;
 import io.cutline.core.memory.Turns;
 import io.cutline.shard.document.RereadDates;
-import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -18,10 +18,10 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Keeps a node's column arrays, postings and dictionaries within what the memory pool allows. Its time is counted in ticks of about a second. */
 public final class ColumnCache {
@@ -32,8 +32,8 @@ public final class ColumnCache {
     /** A column that a scan has used within so many ticks is in use. */
     private static final int TICKS_IN_USE = 60;
 
-    /** No large segment is sorted for so long after one that scans were reading has lost arrays for lack of room. */
-    private static final int TICKS_OF_SHORTAGE = 30;
+    /** A shortage lasts for so long after a large segment that scans were reading has lost arrays for lack of room. */
+    private static final int TICKS_OF_SHORTAGE = 15;
 
     /** Less than one part in this many of the dictionaries' room is next to nothing. */
     private static final int SHORT_SHARE = 256;
@@ -50,6 +50,9 @@ public final class ColumnCache {
 
     /** Columns are built ahead of need only while the cache takes less than one part in this many of the budget. */
     private static final int SPECULATIVE_SHARE = 16;
+
+    /** What an empty dictionary and the cache's own objects take. */
+    private static final int BYTES_PER_FIELD = 2048;
 
     private static final int KEPT_SHARE = 8;
 
@@ -77,7 +80,7 @@ public final class ColumnCache {
     private final AtomicLong joinIndexExpectedUntil = new AtomicLong();
     private final AtomicLong lentBytes = new AtomicLong();
     private final Set<CachedColumn> columns = ConcurrentHashMap.newKeySet();
-    private final Map<FieldName, SharedField> fields = new ConcurrentHashMap<>();
+    private final FieldsByIndex fields = new FieldsByIndex();
     private final Map<FieldName, Long> numberedAtTicks = new ConcurrentHashMap<>();
     /** The segments of which some array is being built. It is only a hint, and may lack one that has two builds. */
     final Set<ColumnSource> beingBuilt = ConcurrentHashMap.newKeySet();
@@ -146,10 +149,9 @@ public final class ColumnCache {
 
     /** Asks for a column. From now on new segments of the index build it before they are served. */
     public SharedField field(UUID index, Column column) {
-        FieldName name = new FieldName(index, column);
-        SharedField field = fields.get(name);
+        SharedField field = fields.find(index, column);
         if (field == null) {
-            field = addField(name);
+            field = addField(index, column);
         }
         field.askedAt(tick());
         return field;
@@ -159,27 +161,35 @@ public final class ColumnCache {
      * Has new segments build every column of an index that no scan has read yet, so that its first queries do not all wait for that.
      * The columns that no scan asks for are dropped soon after the first that is, or as soon as they are no longer few bytes.
      */
-    public synchronized void speculate(UUID index, Mapping mapping, long firstRowsBytes) {
-        if (hasRoomToSpeculate(firstRowsBytes) && askedFields(index).isEmpty()) {
+    public void speculate(UUID index, Mapping mapping, long firstRowsBytes) {
+        if (askedFields(index).isEmpty()
+                && hasRoomToSpeculate(firstRowsBytes
+                        + (long) BYTES_PER_FIELD * mapping.documentFields().size())) {
             mapping.documentFields().stream()
                     .map(Mapping.Field::column)
                     .filter(column -> !column.fullText() && !column.type().isArray())
-                    .forEach(column -> addField(new FieldName(index, column)).speculateAt(tick()));
+                    .forEach(column -> fields.add(index, column, slot -> {
+                        SharedField field = newField(index, column, slot);
+                        field.speculateAt(tick());
+                        return field;
+                    }));
         }
     }
 
     private boolean hasRoomToSpeculate(long moreBytes) {
-        return moreBytes + bytes() + offHeapBytes() < budgetBytes / SPECULATIVE_SHARE;
+        return moreBytes + BYTES_PER_FIELD * fields.count() + bytes() + offHeapBytes()
+                < budgetBytes / SPECULATIVE_SHARE;
     }
 
-    private synchronized SharedField addField(FieldName name) {
-        BitSet taken = new BitSet();
-        fieldsOf(name.index()).forEach(field -> taken.set(field.slot()));
-        Dictionary dictionary = name.column().type() == Type.TEXT ? new Dictionary(dictionaryRoomBytes) : null;
-        SharedField field = new SharedField(
-                this, name.column(), taken.nextClearBit(0), dictionary, other -> field(name.index(), other));
+    private SharedField addField(UUID index, Column column) {
+        return fields.add(index, column, slot -> newField(index, column, slot));
+    }
+
+    private SharedField newField(UUID index, Column column, int slot) {
+        Dictionary dictionary = column.type() == Type.TEXT ? new Dictionary(dictionaryRoomBytes) : null;
+        SharedField field = new SharedField(this, column, slot, dictionary, other -> field(index, other));
         field.askedAt(tick());
-        return fields.computeIfAbsent(name, _ -> field);
+        return field;
     }
 
     /** Starts a keyword field afresh, with an empty dictionary. */
@@ -210,15 +220,9 @@ public final class ColumnCache {
     }
 
     public List<SharedField> askedFields(UUID index) {
-        return fieldsOf(index)
+        return fields.of(index).stream()
                 .filter(field -> !RereadDates.isReread(field.column()))
                 .toList();
-    }
-
-    private Stream<SharedField> fieldsOf(UUID index) {
-        return fields.entrySet().stream()
-                .filter(entry -> entry.getKey().index().equals(index))
-                .map(Map.Entry::getValue);
     }
 
     public long offHeapBytes() {
@@ -347,6 +351,11 @@ public final class ColumnCache {
         return tick() - shortAtTick < TICKS_OF_SHORTAGE;
     }
 
+    /** False if a large segment's postings would most likely be evicted before they had repaid their sort. */
+    boolean hasRoomToSort() {
+        return !isShort() || hasRoomToWarm();
+    }
+
     /** Whether dictionaries have all but run out of room. It first gives those of join indices' keys their precedence. */
     public boolean areDictionariesShort() {
         entitleDictionaries();
@@ -355,7 +364,7 @@ public final class ColumnCache {
 
     /** They share all but an eighth of the room, whatever other dictionaries hold. */
     private void entitleDictionaries() {
-        Map<Boolean, List<Dictionary>> learnt = fields.values().stream()
+        Map<Boolean, List<Dictionary>> learnt = fields.all()
                 .filter(field -> field.dictionary() != null)
                 .collect(Collectors.partitioningBy(
                         field -> field.keysLearntSince(tick() - TICKS_BETWEEN_SWEEPS) > 0,
@@ -368,7 +377,7 @@ public final class ColumnCache {
 
     /** Starts afresh the one of some fields whose dictionary is largest, and gives it. Empty if all theirs are small. */
     public Optional<SharedField> replaceLargestDictionary(Predicate<SharedField> mayGo) {
-        Optional<SharedField> largest = fields.values().stream()
+        Optional<SharedField> largest = fields.all()
                 .filter(field ->
                         field.dictionary() != null && field.dictionary().bytes() > dictionaryBudgetBytes / SHORT_SHARE)
                 .filter(mayGo)
@@ -386,11 +395,7 @@ public final class ColumnCache {
 
     /** Drops the arrays that no scan has used since a tick, and forgets the fields that none has asked for. */
     public void dropUnusedSince(long since) {
-        fields.forEach((name, field) -> {
-            if (field.askedAtTick() < since) {
-                forget(name, field);
-            }
-        });
+        forgetIf((_, field) -> field.askedAtTick() < since);
         List.copyOf(columns).forEach(column -> column.shedUnusedSince(since));
     }
 
@@ -431,11 +436,9 @@ public final class ColumnCache {
         boolean sweeps = now % TICKS_BETWEEN_SWEEPS == 0;
         entitleDictionaries();
         boolean hasRoom = hasRoomToSpeculate(0);
-        fields.forEach((name, field) -> {
-            if (field.isSpeculative() && (!hasRoom || (sweeps && isScanned(name.index())))) {
-                forget(name, field);
-            }
-        });
+        Set<UUID> scanned =
+                sweeps ? fields.indices().stream().filter(this::isScanned).collect(Collectors.toSet()) : Set.of();
+        forgetIf((index, field) -> field.isSpeculative() && (!hasRoom || scanned.contains(index)));
         if (isShort()) {
             dropIdleOffHeap();
         }
@@ -446,10 +449,8 @@ public final class ColumnCache {
 
     /** The indices whose columns are all built ahead of need. */
     public Set<UUID> speculatedIndices() {
-        return fields.entrySet().stream()
-                .filter(entry -> entry.getValue().isSpeculative())
-                .map(entry -> entry.getKey().index())
-                .distinct()
+        return fields.indices().stream()
+                .filter(index -> fields.of(index).stream().anyMatch(SharedField::isSpeculative))
                 .filter(index -> !isScanned(index))
                 .collect(Collectors.toSet());
     }
@@ -458,13 +459,22 @@ public final class ColumnCache {
         return askedFields(index).stream().anyMatch(field -> !field.isSpeculative());
     }
 
-    /** A scan that has just been given the field can still read it. */
-    private void forget(FieldName name, SharedField field) {
-        fields.remove(name);
-        if (field.dictionary() != null) {
-            field.dictionary().retire();
+    /** A scan that has just been given one of these fields can still read it. */
+    private void forgetIf(BiPredicate<UUID, SharedField> isUnwanted) {
+        Set<SharedField> forgotten = new HashSet<>();
+        fields.forEach((index, field) -> {
+            if (isUnwanted.test(index, field)) {
+                fields.remove(index, field);
+                Optional.ofNullable(field.dictionary()).ifPresent(Dictionary::retire);
+                forgotten.add(field);
+            }
+        });
+        if (!forgotten.isEmpty()) {
+            columns.stream()
+                    .filter(column -> forgotten.contains(column.field()))
+                    .toList()
+                    .forEach(CachedColumn::evict);
         }
-        columns.stream().filter(column -> column.field().equals(field)).toList().forEach(CachedColumn::evict);
     }
 
     public long tick() {
@@ -678,16 +688,15 @@ public final class ColumnCache {
         crowded |= isCrowded();
         long lastSweep = tick() - TICKS_BETWEEN_SWEEPS;
         numberedAtTicks.values().removeIf(at -> at < lastSweep);
-        fields.forEach((name, field) -> {
+        forgetIf((_, field) -> tick() - field.askedAtTick() > TICKS_UNTIL_IDLE);
+        fields.all().forEach(field -> {
             List<CachedColumn> cached = byField.getOrDefault(field, List.of());
             long projectedRows = field.rowsProjectedSince(lastSweep);
             long rows = Math.max(
                     projectedRows,
                     cached.stream().mapToLong(CachedColumn::cachedRows).sum());
             Dictionary dictionary = field.dictionary();
-            if (tick() - field.askedAtTick() > TICKS_UNTIL_IDLE) {
-                forget(name, field);
-            } else if (dictionary != null
+            if (dictionary != null
                     && 2 * (rows + field.keysLearntSince(lastSweep)) + SMALL_DICTIONARY < dictionary.size()) {
                 replaceDictionary(field, cached);
             } else if (field.wasEverServed()) {

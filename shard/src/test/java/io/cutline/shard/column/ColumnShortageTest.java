@@ -76,9 +76,7 @@ class ColumnShortageTest {
         assertThat(columns).anyMatch(column -> !column.hasPostings());
         List<CachedColumn> some = columns.subList(SEGMENTS - 4, SEGMENTS);
         columns.subList(0, SEGMENTS - 4).forEach(CachedColumn::release);
-        for (int tick = 0; tick < 30; tick++) {
-            cache.advance();
-        }
+        some.forEach(CachedColumn::dropPostings);
 
         assertThat(some).allMatch(column -> column.postings(ROWS) != null);
     }
