@@ -8,6 +8,8 @@
 
 **The fix.** Room is [granted before a key is learnt](../join-index-room.md). A further join index must fit beside the columns in use, and one that is refused holds and reserves nothing. A grant that proves too small is given back for ten minutes. One query no longer takes the room of a join index that was idle over a night.
 
+With `restart` the script found a second fault. A join index that had gained columns was not saved again for ten minutes, nor at a stop, so a restart had to add them under load. Its columns now count among what makes a save due.
+
 **It costs** joins by a second key their index on a full node, unless they come about as often as the usual ones.
 
-**Tests.** `JoinIndexRoomTest`.
+**Tests.** `JoinIndexRoomTest`, and `SavedJoinIndexTest.aColumnThatWasAdded…`.

@@ -5,6 +5,7 @@ only for lack of room, for wide text, or at an old cut. Here 0.3% of the supplie
 so no answer changes. The node is then restarted. Its join index is ready, but no join uses it any more.
 
 It passes if the join takes less than four times the CPU that it took before. `control` gives each of those suppliers a domain of its own.
+With `both`, one order in a hundred has that domain too. Its rows could be totalled once, but the planner still sends the keys.
 """
 
 import random
@@ -28,6 +29,11 @@ def supplier(domain: str) -> dict[str, object]:
         "rating": dice.randint(1, 5),
         "category": f"c{dice.randrange(20)}",
     }
+
+
+def order(number: int) -> dict[str, object]:
+    domain = "unknown" if "both" in sys.argv and number % 100 == 0 else f"d{dice.randrange(SUPPLIERS)}.example"
+    return {"domain": domain, "amount": dice.randrange(100_000)}
 
 
 def cpu_seconds() -> float:
@@ -72,7 +78,7 @@ with Cluster(1, "2g") as c:
     c.load(
         "orders",
         ORDERS,
-        lambda _: {"domain": f"d{dice.randrange(SUPPLIERS)}.example", "amount": dice.randrange(100_000)},
+        order,
         batch=20_000,
     )
     usual, right = measure("at first")
@@ -89,8 +95,8 @@ with Cluster(1, "2g") as c:
     c.green()
     later, answers = measure("with the new suppliers, after a restart")
 
-if answers != right:
+if answers != right and "both" not in sys.argv:
     end("BUG: suppliers without orders changed an answer", 1)
 if later >= 4 * usual:
-    end(f"BUG: the same join, with the same answer, takes {later:.0f} CPU-ms in place of {usual:.1f}", 1)
+    end(f"BUG: the same join takes {later:.0f} CPU-ms in place of {usual:.1f}", 1)
 end("ok", 0)

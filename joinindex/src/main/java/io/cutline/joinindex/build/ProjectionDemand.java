@@ -310,7 +310,11 @@ final class ProjectionDemand {
 
     /** Gives back a grant that has proved too small, and asks for one while it has none. About once a second. */
     void reviewGrant(RoomGrants grants) {
-        if (!large || forgotten || hasRows() || inheriting || workshop.mode().isForced()) {
+        if ((!large && claim.isGranted())
+                || forgotten
+                || hasRows()
+                || inheriting
+                || workshop.mode().isForced()) {
             return;
         }
         if (claim.grant() == RoomClaim.Grant.BESIDE_COLUMNS && (keeper.problem().isPresent() || learner.isFull())) {
