@@ -72,6 +72,7 @@ Every entry is listed below by subject, with the earlier or more basic ones firs
 - [A set of keys as classes](class-sets.md)
 - [A burst of changes to the small side](bursts.md)
 - [Ten times the keys](ten-times-the-keys.md)
+- [Who gets room for a join index](join-index-room.md)
 - [Scanning the join index for less](join-index-scan.md)
 - [Saving join indices](join-index-files.md)
 - [What changes between two sets of replicas and sixteen](sixteen-sets.md)
@@ -114,7 +115,7 @@ Every entry is listed below by subject, with the earlier or more basic ones firs
 - [Cheaper writes](cheaper-writes.md)
 - [Quicker loading](quicker-loading.md)
 - [Write amplification](write-amplification.md)
-- [Opening early](opening-early.md)
+- [Opening early](opening-early.md). *Partly reversed: [the ports wait for the usual load](bugs/750-restart-refuses-the-usual-load.md).*
 - [One gate for writes](write-gate.md)
 
 ## Documents and their storage
@@ -129,6 +130,7 @@ Every entry is listed below by subject, with the earlier or more basic ones firs
 - [Lean segments](lean-segments.md)
 - [One feed of changes](the-feed.md)
 - [Reshaping a live index](reshaping.md)
+- [A reshape changes only what was asked](what-a-reshape-changes.md)
 
 ## Replication and placement
 

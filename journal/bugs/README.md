@@ -36,6 +36,8 @@ Data is deleted only on positive evidence. A missing entry, a failed read or a s
 - N2, 441: [One stale "no such file" during a sweep destroyed a snapshot](n2-stale-name-destroys-a-snapshot.md)
 - [A named cut that the metadata had forgotten did not protect its index](forgotten-cut-does-not-protect.md)
 - 500: [`accept-data-loss` gave up a node that was just joining](500-joining-node-taken-for-gone.md)
+- 703: [A reshape undid an acknowledged `number_of_replicas`](703-a-reshape-undid-replicas.md)
+- 705: [After `accept-metadata-loss` the name stayed on a deleted index](705-the-name-stayed-on-a-deleted-index.md)
 
 ## A replica that is in doubt has no voice
 
@@ -84,6 +86,7 @@ Every right is a lease, and every override waits that lease out.
 - 182: [A user who is made again keeps the old password on a cut-off node](182-remade-user.md)
 - 218: [A deleted user's connection kept its rights on a cut-off node](218-cut-off-node-goes-by-old-users.md)
 - 248: [A deletion through an alias, and a cursor on the catalog, outlasted a `REVOKE`](248-work-outlasts-a-revoke.md)
+- 706: [Nodes that were suspended together used lapsed leases](706-suspended-nodes-use-lapsed-leases.md)
 - [Voters that `accept-metadata-loss` gave up acknowledge changes that are then undone](given-up-metadata-voters.md)
 - [An override that was paused dropped writes that came after it](late-force.md)
 - [A node that was given up woke and acknowledged writes](loss-notices.md)
@@ -123,6 +126,7 @@ Any clock may jump or stop, the monotonic one too.
 - 371: [A node whose clocks stood still understated a cut's age](371-standing-clock.md)
 - 412: [With every clock stopped, a failed write appeared after a later `GET`](412-failed-write-after-a-read-with-no-clock.md)
 - 440: [Two guests of one host vouched for each other's clocks](440-neighbours-stop-together.md)
+- 723: [A jump of two keepers' clocks gave a key two cuts](723-clock-jump-gives-a-key-two-cuts.md)
 - [Two clock faults that cancel can tear a cut (K16)](k16-clock-faults-that-cancel.md)
 
 ## A read has one cut, and a name means what it meant then
@@ -146,6 +150,13 @@ Every page, retry and second run reads the same numbers, the same indices and th
 - 274: [A second run still listed later indices through `cutline.cuts`](274-second-run-reads-later-cuts.md)
 - 520: [One cut key read two cuts, or an old one](520-one-key-two-cuts.md)
 - 660: [A cut key went back to an older cut](660-a-key-goes-back.md)
+- 711: [A later page of a scroll meant something else than the first](711-a-later-page-meant-something-else.md)
+- 721: [A cut key in a comment was ignored, and a role's key took a connection back](721-cut-keys-ignored-or-backwards.md)
+- 724: [The console charted a total in the wrong month, and named a cut without a table](724-console-month-and-name.md)
+- 800: [A join lacked a write whose refresh had succeeded](800-join-lacks-a-refreshed-write.md)
+- 801: [Under a role's cut key, a moved alias or a new index failed the members' queries](801-role-key-fails-after-an-alias-moves.md)
+- 824: [A scroll's later pages searched for another term](824-scroll-changes-a-number.md)
+- 844: [A restored view read another index](844-restored-view-reads-another-index.md)
 
 ## A node that may be behind asks before it describes or denies
 
@@ -195,6 +206,13 @@ A rewrite may change the cost of a query, but not its rows, its types or its err
 - [A prepared statement's literals moved with the session's zone](316-prepared-literals-move.md)
 - [A late field turned values into NULL (N3)](../late-fields.md#values-that-do-not-fit-n3)
 - 521: [A computed subscript of `indkey` counted from 1](521-vectors-count-from-one.md)
+- 712: [A late field and an update guessed at an ambiguous date](712-guessed-dates.md)
+- 719: [`WITH TIES`, `json_agg`, `random()` and `similarity` differed from PostgreSQL](719-new-sql-unlike-postgresql.md)
+- 720: [Before `finish-upgrade`, a request for Unicode's letters was answered by ASCII's](720-unicode-before-the-upgrade-ends.md)
+- 722: [`pg_stat_statements` lost calls, from five nodes on](722-statement-statistics-lose-calls.md)
+- 775: [Early totals overflowed on rows that the query leaves out](775-early-totals-overflow.md)
+- 804: [A late nested field passed over documents that do not fit](804-late-nested-field-passes-over-documents.md)
+- 840: [After a restore, a value that does not fit was NULL in silence](840-always-dynamic-hides-misfits.md)
 
 ## A request is honoured whole, or refused
 
@@ -219,6 +237,20 @@ Nothing is dropped or guessed, and what the manual supports works.
 - 308 to 310: [Commands that succeeded without doing what was asked](308-commands-that-did-not-do-it.md)
 - 366: [A REVOKE on a pattern left its views, aliases and nested tables readable](366-revoked-pattern-reads-a-view.md)
 - 373: [A secured SQL port took no login](373-secured-port-takes-no-login.md)
+- 704: [`load` of actions or hits had less than the file](704-load-lost-parts-of-a-bulk.md)
+- 713: [`admin reshape --type at=date_nanos` moved every date to 1970](713-a-new-type-moved-dates.md)
+- 714: [A value that did not fit became NULL at the switch](714-a-misfit-became-null-at-the-switch.md)
+- 715: [`load` applied an update with an upsert twice](715-load-applied-an-upsert-twice.md)
+- 716: [`load --date-format` stored other instants than the file's](716-load-shifted-times-with-a-zone.md)
+- 717: [`load` read dates cell by cell, and kept JSON's usual times as text](717-load-read-a-column-by-anothers-format.md)
+- 718: [`load` made one element of an array, took a total for a row, and ignored a format](718-load-took-an-array-or-a-total-as-it-came.md)
+- 772: [A revert kept the reshape's sub-field](772-a-revert-kept-a-sub-field.md)
+- 773: [Once a revert was called off, the old index was never deleted](773-a-called-off-revert-kept-the-old-index.md)
+- 774: [Health named a command that does not exist](774-health-named-a-command-for-a-hidden-index.md)
+- 776: [A reshape revived deletes that had expired](776-a-reshape-revived-expired-deletes.md)
+- 779: [A scroll gave 30 s where five minutes were asked](779-a-scroll-ignored-its-time.md)
+- 802: [A named cut and a new field failed at a reshape's switch](802-requests-fail-at-a-switch.md)
+- 820: [An open connection kept its role's old timeout](820-open-connection-keeps-an-old-timeout.md)
 - [asyncpg could not connect](encoding-in-quotes.md)
 - [A new field failed the queries that were under way](field-fails-queries-under-way.md)
 - [After a new field, a JDBC connection failed `SELECT *` for good](jdbc-statement-fails-for-good.md)
@@ -266,6 +298,12 @@ A snapshot, backup, restore or import outlasts passing faults, and nobody reads 
 - [A snapshot was a success, and could not be restored](snapshot-rests-on-a-damaged-piece.md)
 - [`import`, `backup` and `restore` left something out, and succeeded (N4, N6)](n4-copies-that-lack-something-succeed.md)
 - 420: [A first load stopped when it lost one reply](420-first-load-lost-its-reply.md)
+- 702: [After a reshape, a backup could not be restored](702-a-reshape-spoiled-backups.md)
+- 707: [`adopt` vouched for a reshape's half-filled copy](707-adopt-vouched-for-a-hidden-copy.md)
+- 746: [One wide document stopped the feed, or a reshape](746-a-wide-document-stopped-the-feed.md)
+- 747: [Busy documents kept the feed from other shards' changes](747-busy-documents-starved-the-feed.md)
+- 748: [With 16 named feeds a reshape never copied](748-named-feeds-stopped-a-reshape.md)
+- 842: [A backup failed if a reshape to fewer shards switched as it began](842-backup-fails-at-a-switch.md)
 
 ## Memory is charged before it is taken
 
@@ -288,6 +326,12 @@ Whatever a client can make large or many is charged to the memory pool.
 - 262: [One lost shard made other indices keep all their superseded rows](262-lost-shard-makes-others-keep-everything.md)
 - 270: [A lost shard made the others of its index keep all their superseded rows](270-lost-shard-makes-its-siblings-keep-everything.md)
 - 400: [After a reload by alias, the old join index kept its memory for good](400-deleted-origin-keeps-its-join-index.md)
+- 731: [One join by another key stopped all the usual joins](731-one-join-stops-all.md)
+- 732: [A reload or reshape of the small side stopped the joins and ended nodes](732-new-edition-stops-joins.md)
+- 733: [A shortage of columns became a standstill](733-shortage-of-columns.md)
+- 734: [A key that many suppliers share turned the join index off](734-shared-key-turns-off-the-index.md)
+- 741: [One cast to `jsonb` ended every node](741-jsonb-exponents.md)
+- 742: [About a hundred `PREPARE`s through a driver ended a node](742-prepare-through-a-driver.md)
 - [A wide mapping in many shards ended a node](fields-of-many-shards.md)
 - [A flood of reads of a middling document ended its leader](narrow-reads.md)
 - [Plans, explanations and errors were far larger than their statements](plans-larger-than-statements.md)
@@ -327,6 +371,12 @@ No statement, flood or cold node may cost other clients their answers.
 - 501: [The fault check with turned knobs broke promise 6 again](501-forced-build-stops-a-node.md)
 - 510: [A sort ran twice, and its client gave up](510-a-sort-ran-twice.md)
 - 511: [`min` and `max` of doubles failed in windows](511-a-longer-array-of-groups.md)
+- 743: [A cast to `time` ran on after its timeout](743-cast-to-time.md)
+- 744: [A pattern with many `\w` took seconds to compile, under no timeout](744-word-classes.md)
+- 745: [Parameters were read under no timeout, and a dozen of `jsonb` hung a node](745-parameters-under-no-timeout.md)
+- 750: [After a restart of all nodes, the usual load was refused](750-restart-refuses-the-usual-load.md)
+- 756: [A flood of `_mget` was never refused](756-floods-of-mgets.md)
+- 758: [Fresh nodes collapsed in a flood of writes](758-floods-of-writes-on-fresh-nodes.md)
 
 ## A client costs little, and learns nothing, beyond its rights
 
@@ -334,6 +384,7 @@ No statement, flood or cold node may cost other clients their answers.
 - 19: [Strangers stalled cuts, and could hold every connection](19-strangers-connections.md)
 - 21: [Small leaks of a secured cluster](21-small-leaks.md)
 - 160: [Names and queries leaked, and the audit log had gaps](160-leaks-and-audit.md)
+- 749: [A reshape's refusal named a view that the user may not know of](749-a-refusal-named-a-hidden-view.md)
 - [Any user could push changes out of the audit log, and a full disk lost them](k27-audit-log-loses-changes.md)
 - [A stranger's wrong passwords held up first logins](k28-guesses-hold-up-logins.md)
 - [K29: secrets lie in clear, and a node's key cannot be revoked](k29-secrets-in-clear.md)
@@ -406,6 +457,9 @@ Every wait has an end, and a query keeps its cut while it waits.
 - 272: [One write that failed under an alias got the rest of a large bulk refused](272-failed-alias-fails-the-rest-of-a-bulk.md)
 - 277: [A sound leader is replaced where messages queue everywhere (open)](277-takeover-by-chance.md)
 - 411: [A query waited twice for one paused node](411-query-waits-twice-for-a-paused-node.md)
+- 751: [One slow node got the other nodes' writes refused](751-slow-node-fills-the-leaders-room.md)
+- 752: [A `_count` made every write of its index wait for a slow node](752-count-orders-writes.md)
+- 753: [Writes through a slow node starved each other](753-slow-writes-starve.md)
 - [`backup` waited for ever for a node that hung](backup-waits-for-ever.md)
 - [Cuts age while leads are handed back](leads-handed-back.md)
 - [`load` stopped if a node died while its index opened](load-stops-as-index-opens.md)
@@ -428,6 +482,8 @@ What is sent or stored changes only by its tags, and with a wire level.
 - 263: [A backup of wire level 8 had other numbers if it was restored before `finish-upgrade`](263-restore-below-the-backups-level.md)
 - 356: [Replicas read earlier dates each by its own JDK](356-earlier-dates-differ-by-jdk.md)
 - 372: [A node took silence for a full stop, and raised its wire level alone](../one-path-for-peers.md)
+- 701: [Two releases disagreed on whether a date fits, and replicas parted](701-builds-disagree-on-a-date.md)
+- 771: [Before `finish-upgrade`, unreadable views were stored, and a role's `cpu_share` hung](771-views-and-roles-before-the-upgrade-ends.md)
 - [Nodes with different time zone rules disagreed in silence (K18)](k18-zone-rules-differ.md)
 
 ## A test fails when the product is wrong, and only then
