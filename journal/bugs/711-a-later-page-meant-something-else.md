@@ -10,7 +10,7 @@
 | Hits were lost in a sort of a `double` beside a `scaled_float` | An index sorted by its decimals, and the next page compared their doubles |
 
 **Fix.** `Sorting.fingerprint` is a hash of the indices in their order, of which late fields exist, and of the units of the sort values. A scroll's id has it, with the cut's id. It is compared after the page's statement has run, since only then is the node's mapping sure to be as new as the cut.
-A field that a dynamic index gains with later documents is left out of it, so a scroll beside such writes goes on. Decimals are cast before they are sorted beside doubles.
+A field that a dynamic index gains with later documents is left out of it, so a scroll beside such writes goes on. At first that did not hold for its `.keyword`, nor for a key of the sort, which a model's independent test of this fix found (866). So the hash now has only the unmapped fields that documents may hold, and no unit for a NULL. Decimals are cast before they are sorted beside doubles.
 
 **Pages by `search_after`** have no id, so the value of `_doc` carries the hash, as `NUMBER:HASH`. It does so only where the meaning can change: a pattern in a secured cluster, or a field that is still unmapped. It is compared only if the request names a cut.
 

@@ -124,12 +124,29 @@ class ContinuationTest {
 
     @ParameterizedTest
     @EnumSource
+    void aLateSubFieldOfItsQueryEndsIt(Paging paging) {
+        String index = paging.name("refined");
+        create(index, "'dynamic': true, 'properties': {'tag': {'type': 'text'}}", _ -> "'tag': 'a'");
+        Pages pages = pages(
+                paging,
+                cluster.admin,
+                index,
+                "'sort': ['_doc'], 'query': {'bool': {'must_not': {'term': {'tag.keyword': 'a'}}}}");
+        asAdmin(
+                "PUT /" + index + "/_mapping",
+                "{'properties': {'tag': {'type': 'text', 'fields': {'keyword': {'type': 'keyword'}}}}}");
+        assertThat(pages.next().status()).isEqualTo(409);
+    }
+
+    @ParameterizedTest
+    @EnumSource
     void aFieldThatOnlyLaterDocumentsHaveChangesNothing(Paging paging) {
         String index = paging.name("growing");
         create(index, "'dynamic': true", _ -> "");
-        Pages pages = pages(
-                paging, cluster.admin, index, "'sort': ['_doc'], 'query': {'bool': {'must_not': {'term': {'n': 1}}}}");
-        asAdmin("PUT /" + index + "/_doc/new?refresh=true", "{'n': 1}");
+        Pages pages = pages(paging, cluster.admin, index, """
+                'sort': [{'rank': {'unmapped_type': 'long'}}, '_doc'],
+                'query': {'bool': {'must_not': [{'term': {'n': 1}}, {'term': {'tag.keyword': 'a'}}]}}""");
+        asAdmin("PUT /" + index + "/_doc/new?refresh=true", "{'n': 1, 'tag': 'a', 'rank': 1}");
         assertThat(pages.toTheEnd()).hasSize(DOCUMENTS).doesNotHaveDuplicates();
     }
 

@@ -23,7 +23,7 @@ import java.util.concurrent.ThreadLocalRandom;
  *
  * @param name of the whole scroll, under which the nodes that serve it keep its cut
  * @param now that of the first page's date math
- * @param fingerprint the first page's {@link Search#fingerprint}, which each later one must have. Empty once no hit can follow
+ * @param fingerprint the last page's {@link Search#fingerprintOfEnd}. Empty once no hit can follow
  */
 record Scroll(
         String name,
@@ -70,7 +70,7 @@ record Scroll(
                 .ifPresentOrElse(
                         sort -> {
                             next.putPOJO("search_after", sort);
-                            id.put("fingerprint", page.fingerprint());
+                            id.put("fingerprint", page.fingerprintOfEnd());
                         },
                         () -> next.put("size", 0));
         return Base64.getUrlEncoder()
@@ -114,7 +114,7 @@ record Scroll(
 
     /** Call it once the page has run. */
     void requireContinuedBy(Search page) {
-        if (fingerprint.filter(first -> !first.equals(page.fingerprint())).isPresent()) {
+        if (fingerprint.filter(last -> !last.equals(page.fingerprintOfStart())).isPresent()) {
             throw Search.changedMeaning();
         }
     }

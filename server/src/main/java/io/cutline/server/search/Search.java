@@ -147,9 +147,18 @@ final class Search implements Job {
                 "the cut, the indices or the fields of this search are no longer those of its first page. Begin again");
     }
 
-    /** Of what the search has been taken to mean, and of the cut that it has read. */
-    String fingerprint() {
-        return sorting.fingerprint()
+    /** Of what the search has been taken to mean at its {@code search_after}, and of the cut that it has read. */
+    String fingerprintOfStart() {
+        return withCut(sorting.fingerprintOfStart());
+    }
+
+    /** What that must be on the next page. */
+    String fingerprintOfEnd() {
+        return withCut(sorting.fingerprint(hits.getLast().sort()));
+    }
+
+    private String withCut(String fingerprint) {
+        return fingerprint
                 + reading.cut().map(report -> "@" + report.cut().id()).orElse("");
     }
 

@@ -1,7 +1,9 @@
 package io.cutline.server.search;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.TextNode;
+import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
 import io.cutline.core.ErrorCode;
@@ -20,7 +22,6 @@ import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** The order of a search's hits, and where its page begins. Ties go by {@code _doc}, which is the same on every replica. */
 final class Sorting {
@@ -59,7 +60,7 @@ final class Sorting {
     private final List<Key> keys = new ArrayList<>();
     private final List<JsonNode> after;
     private final Instant now;
-    private final String fingerprint;
+    private final long identities;
 
     /** Whether a value of {@code _doc} has the {@link #fingerprint} after it. It is a plain number where that cannot change. */
     private final boolean showsFingerprint;
@@ -80,19 +81,33 @@ final class Sorting {
         if (!searchAfter.isMissingNode() && (!searchAfter.isArray() || keys.isEmpty() || after.size() != keys.size())) {
             throw ErrorCode.BAD_REQUEST.error("[search_after] needs a [sort], and a value for each of its keys");
         }
-        Stream<String> units = keys.stream()
-                .map(key -> key.field().map(field -> field.type().name()).orElse("") + key.inNanos());
-        fingerprint = Hashing.farmHashFingerprint64()
-                .hashString(Stream.concat(targets.identities(), units).toList().toString(), StandardCharsets.UTF_8)
-                .toString();
+        identities = Hashing.farmHashFingerprint64()
+                .hashString(targets.identities().toList().toString(), StandardCharsets.UTF_8)
+                .asLong();
         boolean mayChangeUnits =
                 keys.stream().anyMatch(key -> !key.name().startsWith("_") && targets.someIndexLacks(key.name()));
         showsFingerprint = WireLevel.allows(FINGERPRINTS_SINCE) && (mayChangeUnits || targets.mayResolveOtherwise());
     }
 
-    /** At one cut, a hit's {@code sort} stands for the same place among the same hits for as long as this stays the same. */
-    String fingerprint() {
-        return fingerprint;
+    /** At one cut, these sort values stand for the same place among the same hits for as long as this stays the same. */
+    String fingerprint(List<?> values) {
+        Hasher hasher = Hashing.farmHashFingerprint64().newHasher().putLong(identities);
+        for (int i = 0; i < values.size(); i++) {
+            Key key = keys.get(i);
+            // NULL has no unit, unless a field that is mapped later would put a value in its place.
+            boolean staysNull = (values.get(i) == null || values.get(i) instanceof NullNode)
+                    && (key.nullsFirst() || key.missing().equals("_last"));
+            if (!staysNull) {
+                hasher.putUnencodedChars(
+                                key.field().map(field -> field.type().name()).orElse(""))
+                        .putBoolean(key.inNanos());
+            }
+        }
+        return hasher.hash().toString();
+    }
+
+    String fingerprintOfStart() {
+        return fingerprint(after);
     }
 
     /** Whether {@code search_after} shows that its page had another {@link #fingerprint}. */
@@ -100,7 +115,7 @@ final class Sorting {
         return IntStream.range(0, after.size())
                 .filter(i -> keys.get(i).name().equals(DOC))
                 .mapToObj(i -> MARKED_DOC.matcher(after.get(i).asText()))
-                .anyMatch(marked -> marked.matches() && !marked.group(2).equals(fingerprint));
+                .anyMatch(marked -> marked.matches() && !marked.group(2).equals(fingerprintOfStart()));
     }
 
     private void add(String name, JsonNode how, Targets targets) {
@@ -271,6 +286,13 @@ final class Sorting {
         return ((Long) row.get(2)).intValue();
     }
 
+    /** As far as their {@link #fingerprint} depends on them. */
+    private List<Object> valuesOf(List<Object> row) {
+        return IntStream.range(0, keys.size())
+                .mapToObj(i -> keys.get(i).name().equals(DOC) ? DOC : row.get(3 + i))
+                .toList();
+    }
+
     /** The {@code sort} of such a row's hit. */
     List<Object> shown(List<Object> row) {
         List<Object> shown = new ArrayList<>();
@@ -278,7 +300,7 @@ final class Sorting {
             Object value = row.get(3 + shown.size());
             if (key.name().equals(DOC)) {
                 long doc = (Long) row.get(0) * DOCS_PER_NUMBER + (Long) row.get(1) * Targets.MAX_INDICES + placeOf(row);
-                value = showsFingerprint ? doc + ":" + fingerprint : (Object) doc;
+                value = showsFingerprint ? doc + ":" + fingerprint(valuesOf(row)) : (Object) doc;
             } else if (value instanceof Boolean flag) {
                 value = flag ? 1 : 0;
             } else if (value instanceof Long micros && key.field().orElseThrow().kind() == Field.Kind.DATE) {

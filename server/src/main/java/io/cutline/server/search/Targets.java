@@ -35,6 +35,9 @@ public final class Targets {
     /** Each is an arm of a union. */
     static final int MAX_INDICES = 256;
 
+    /** A search may name it where it is not mapped. */
+    private static final String USUAL_SUB_FIELD = ".keyword";
+
     private final List<String> names;
     private final boolean mayBeMissing;
     private final Caller caller;
@@ -183,26 +186,29 @@ public final class Targets {
      * does the mapping, whose late fields cover earlier documents.
      */
     Stream<String> identities() {
-        return indices.stream()
-                .map(index -> index.uuid() + " " + index.epoch() + " "
-                        + fieldsThatMayComeLate()
-                                .filter(field -> index.mapping().field(field).isPresent())
-                                .toList());
+        return indices.stream().map(index -> index.uuid() + " " + index.epoch() + " " + fieldsThatMayComeLate(index));
     }
 
     /** Whether the same request at the same cut may yet get other {@link #identities}. */
     boolean mayResolveOtherwise() {
         boolean goesByRights = !caller.rights().equals(Caller.UNRESTRICTED.rights())
                 && names.stream().anyMatch(name -> name.contains("*"));
-        return goesByRights || fieldsThatMayComeLate().anyMatch(this::someIndexLacks);
+        return goesByRights
+                || indices.stream()
+                        .anyMatch(index -> !fieldsThatMayComeLate(index).isEmpty());
     }
 
-    /** No document so far has a field that {@link #use} has let pass unmapped, unless it is a sub-field, which documents never name. */
-    private Stream<String> fieldsThatMayComeLate() {
+    /** Those that the index lacks, though its documents so far would have values in them if they were mapped. */
+    private List<String> fieldsThatMayComeLate(IndexInfo index) {
+        Mapping mapping = index.mapping();
         return fieldsUsed.stream()
-                .filter(field ->
-                        !field.startsWith("_") && (!fieldsChecked.contains(field) || field.endsWith(".keyword")))
-                .sorted();
+                .filter(field -> !field.startsWith("_") && mapping.field(field).isEmpty())
+                .filter(field -> mapping.mayHoldUnmapped(field)
+                        || (field.endsWith(USUAL_SUB_FIELD)
+                                && mapping.field(field.substring(0, field.length() - USUAL_SUB_FIELD.length()))
+                                        .isPresent()))
+                .sorted()
+                .toList();
     }
 
     boolean someIndexLacks(String field) {
