@@ -8,4 +8,4 @@
 
 **Tests.** `DataFileTest.aPatternGivesTheInstantThatANodeWouldOrNone`, `SpelledTablesTest` and `load_shifts_times_that_name_a_zone.py`.
 
-**Cost.** A cell that is not ISO 8601 is parsed twice, once to see without an exception whether it has the form.
+**Cost.** A cell that is not ISO 8601 is parsed twice, once to see without an exception whether it has the form. `load --propose` of 200,000 rows with one such column among six took 15.1 and 15.5 s of CPU, against 12.0 and 12.5 s at 5ab525a0, run in turn on a busy machine. With `--date-format` it took 16.1 and 17.0 s, against 12.5 and 13.0 s.
