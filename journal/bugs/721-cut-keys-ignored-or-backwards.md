@@ -10,7 +10,7 @@
 
 - A statement carries its own key, in its `StatementText`, and hands it to the transaction with each request for a cut. Both fields are gone. A cursor that started over had gone by a later statement's key, and no longer can.
 - The key of an `EXECUTE` wins over that of its `PREPARE`. One on `BEGIN` holds for the transaction. A statement without one takes the first in its text, as before.
-- Line comments are read too, but not a `SET` that has been commented out. `cutline.cut_key=` without a quoted key gets 42601.
+- A line comment that begins with a key is read too. One that begins so without a quoted key gets 42601. The first attempt read more, which was [883](883-keys-in-comments-reach-other-statements.md).
 - A role's key yields unless its cut meets all that a cut of the statement's own would have to: no older than the connection's last, within `max_staleness`, and with its indices and names. A key that the client gave may still go back, as promised.
 
 **Tests.** `PanelsTest.eachStatementGoesByTheKeyInItsOwnComment` and `OperatingTest.aRolesCutKeyNeverTakesAConnectionBack…`.

@@ -79,6 +79,7 @@ SELECT floor(random() * 2), count(*) > 1 FROM sales a, sales b GROUP BY 1 ORDER 
 SELECT floor(random() * 2), count(*) > 1 FROM generate_series(1, 200) GROUP BY floor(random() * 2) ORDER BY floor(random() * 2)
 SELECT floor(random() * 2) k, count(*) = 200 FROM generate_series(1, 200) GROUP BY ROLLUP (k) ORDER BY 1
 SELECT count(*), sum(n) FROM (SELECT count(*) n FROM sales a, sales b GROUP BY random()) t
+SELECT grouping(floor(random() * 2)) FROM generate_series(1, 200) GROUP BY ROLLUP (floor(random() * 2)) ORDER BY 1
 unsupported SELECT floor(random() * 2) + 1 FROM sales GROUP BY floor(random() * 2)
 unsupported SELECT random() r, generate_series(1, 2) n FROM sales GROUP BY r, n
 SELECT count(*) BETWEEN 300 AND 700 FROM (SELECT FROM sales a, sales b, sales c GROUP BY a.id, b.id, c.id HAVING random() < 0.5) t

@@ -40,4 +40,9 @@ public interface Result extends AutoCloseable {
 
     @Override
     void close();
+
+    /** What it refers to, even once it is closed, beyond the statement and the values that it was started with. Whoever keeps it charges that. */
+    default long keptBytes() {
+        return 0;
+    }
 }

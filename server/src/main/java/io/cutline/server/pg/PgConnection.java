@@ -218,7 +218,13 @@ final class PgConnection {
         portals.add(
                 name,
                 new Portal(
-                        statement, values, valueBytes, formats, session.subtransaction(), session.hold(statementName)));
+                        statement,
+                        values,
+                        valueBytes,
+                        formats,
+                        session.subtransaction(),
+                        session.hold(statementName),
+                        portals::charge));
         if (!name.isEmpty() && statement.prepared().isQuery()) {
             // Other statements may come before its first Execute, so it takes its cut and its settings now, as DECLARE
             // does.

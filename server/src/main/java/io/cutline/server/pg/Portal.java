@@ -8,14 +8,16 @@ import io.cutline.sql.ResultTypeChanged;
 import io.cutline.sql.Session;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongConsumer;
 
 /** One run of a statement. A query that is declared, or bound under a name, starts at once. Any other starts at its first Execute. */
 final class Portal implements AutoCloseable {
     private final Optional<Statement> statement;
     private final List<Object> values;
     private final Formats formats;
-    private final long valueBytes;
+    private long valueBytes;
     private final Runnable releaseStatement;
+    private final LongConsumer charge;
     private final Session.Subtransaction openedIn;
     private final boolean held;
     private Cursor cursor;
@@ -27,7 +29,9 @@ final class Portal implements AutoCloseable {
             long valueBytes,
             Formats formats,
             Session.Subtransaction openedIn,
-            Runnable releaseStatement) {
+            Runnable releaseStatement,
+            LongConsumer charge) {
+        this.charge = charge;
         this.releaseStatement = releaseStatement;
         this.valueBytes = valueBytes;
         this.statement = Optional.of(statement);
@@ -40,6 +44,7 @@ final class Portal implements AutoCloseable {
     /** @param valueBytes what the query's parameters take */
     Portal(CursorCommand.Declare declared, long valueBytes, Session.Subtransaction openedIn) {
         this.releaseStatement = () -> {};
+        this.charge = _ -> {};
         this.valueBytes = valueBytes + declared.statementBytes();
         this.statement = Optional.empty();
         this.values = List.of();
@@ -90,6 +95,13 @@ final class Portal implements AutoCloseable {
                 result.close();
                 throw new ResultTypeChanged();
             }
+            try {
+                charge.accept(result.keptBytes());
+            } catch (RuntimeException e) {
+                result.close();
+                throw e;
+            }
+            valueBytes += result.keptBytes();
             cursor = new Cursor(result);
         }
         return cursor;

@@ -35,7 +35,11 @@ final class Statements {
             int items = declared.size()
                     + parameterTypes.size()
                     + columns.map(List::size).orElse(0);
-            return 2 * ObjectVector.widthOf(sql) + (long) BYTES_PER_ITEM * items;
+            long names = columns.stream()
+                    .flatMap(List::stream)
+                    .mapToLong(column -> ObjectVector.widthOf(column.name()))
+                    .sum();
+            return 2 * ObjectVector.widthOf(sql) + names + (long) BYTES_PER_ITEM * items;
         }
 
         @Override

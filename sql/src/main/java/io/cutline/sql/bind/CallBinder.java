@@ -266,7 +266,11 @@ final class CallBinder {
 
     private Expr grouping(Term.Call call) {
         int namedBefore = binder.namedSoFar();
-        List<Expr> keys = Lists.map(call.args(), operands::bind);
+        List<Expr> keys = Lists.map(
+                call.args(),
+                arg -> scope.aggregates() == null
+                        ? operands.bind(arg)
+                        : scope.aggregates().randoms().key(() -> operands.bind(arg)));
         Scope owner = owner(namedBefore);
         if (owner.aggregates() == null) {
             throw ErrorCode.GROUPING_ERROR.error("grouping operations are not allowed in ", owner.clause());

@@ -220,7 +220,7 @@ final class FromBinder {
         Source left = from(join.left(), lateral);
         boolean seesLeft = join.type() == JoinType.INNER || join.type() == JoinType.LEFT;
         Source right = from(join.right(), seesLeft ? lateral.nest(left.names(), "FROM") : lateral);
-        Names both = left.names().plus(right.names(), join.at()).joined();
+        Names both = left.names().plus(right.names(), join.at()).joined(join.type() != JoinType.INNER);
         return switch (join.on()) {
             case Query.On(Term term) -> {
                 Expr condition = new TermBinder(binder, outer.nest(both, "JOIN conditions")).condition(term, "JOIN/ON");

@@ -133,7 +133,7 @@ record JsonBinder(Binder binder, Typing typing, Scope scope) {
         List<String> name = nameOf(table);
         if (name.size() != 1
                 || !tables.keySet().equals(Set.copyOf(name))
-                || scope.names().hasUnnamed()
+                || scope.names().hasOuterJoin()
                 || !scope.names().scalars().isEmpty()) {
             throw ErrorCode.UNSUPPORTED.error("row_to_json of anything but the only table of FROM is not supported");
         }

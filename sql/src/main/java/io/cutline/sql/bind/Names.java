@@ -22,9 +22,15 @@ import java.util.Set;
  * @param tables what each table's name qualifies
  * @param scalars those tables that are functions of one column. Such a table's whole row is that column
  * @param hasUnnamed whether one of the items is no table, since it has no name
+ * @param hasOuterJoin whether the row of some item may be made up
  */
-record Names(List<Field> fields, Map<String, List<Field>> tables, Set<String> scalars, boolean hasUnnamed) {
-    static final Names NONE = new Names(List.of(), Map.of(), Set.of(), false);
+record Names(
+        List<Field> fields,
+        Map<String, List<Field>> tables,
+        Set<String> scalars,
+        boolean hasUnnamed,
+        boolean hasOuterJoin) {
+    static final Names NONE = new Names(List.of(), Map.of(), Set.of(), false, false);
 
     /**
      * @param value a variable, or for a column of USING perhaps a cast or a COALESCE of variables
@@ -55,21 +61,21 @@ record Names(List<Field> fields, Map<String, List<Field>> tables, Set<String> sc
     }
 
     static Names table(String name, List<Field> fields) {
-        return new Names(fields, Map.of(name, fields), Set.of(), false);
+        return new Names(fields, Map.of(name, fields), Set.of(), false, false);
     }
 
     static Names unnamed(List<Field> fields) {
-        return new Names(fields, Map.of(), Set.of(), true);
+        return new Names(fields, Map.of(), Set.of(), true, false);
     }
 
     /** For the one table of a function of one column. */
     Names asScalar() {
-        return new Names(fields, tables, tables.keySet(), hasUnnamed);
+        return new Names(fields, tables, tables.keySet(), hasUnnamed, hasOuterJoin);
     }
 
     /** The same tables, with other meanings for bare names. */
     Names with(List<Field> bare) {
-        return new Names(bare, tables, scalars, hasUnnamed);
+        return new Names(bare, tables, scalars, hasUnnamed, hasOuterJoin);
     }
 
     Names plus(Names more, int at) {
@@ -87,12 +93,18 @@ record Names(List<Field> fields, Map<String, List<Field>> tables, Set<String> sc
                 Lists.concat(fields, more.fields),
                 both,
                 ImmutableSet.copyOf(Sets.union(scalars, more.scalars)),
-                hasUnnamed || more.hasUnnamed);
+                hasUnnamed || more.hasUnnamed,
+                hasOuterJoin || more.hasOuterJoin);
     }
 
     /** These names as those of a join, whose row may be there without any one of its tables' rows. */
-    Names joined() {
-        return with(Lists.map(fields, field -> field.markingRow(false)));
+    Names joined(boolean isOuter) {
+        return new Names(
+                Lists.map(fields, field -> field.markingRow(false)),
+                tables,
+                scalars,
+                hasUnnamed,
+                hasOuterJoin || isOuter);
     }
 
     BitSet variables() {

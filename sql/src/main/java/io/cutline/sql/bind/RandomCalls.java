@@ -4,6 +4,7 @@ import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Expr.Ref;
+import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.WindowCall;
 import io.cutline.plan.algebra.Lists;
 import io.cutline.plan.algebra.Node;
@@ -22,8 +23,8 @@ import java.util.function.UnaryOperator;
  * whether it is for a row of FROM or for a group.
  */
 final class RandomCalls {
-    /** A column or a key, with the number of its first call and the count of them all. */
-    private record Written(Expr value, long first, long count) {}
+    /** A column or a key, with the number of its first call and the count of them all. Its outline tells no variables apart. */
+    private record Written(Expr value, Expr outline, long first, long count) {}
 
     private final Binder binder;
     private final Names names;
@@ -49,7 +50,7 @@ final class RandomCalls {
         long first = binder.randomsSoFar();
         Expr value = binding.get();
         if (binder.randomsSoFar() > first) {
-            written.add(new Written(value, first, binder.randomsSoFar() - first));
+            written.add(new Written(value, Exprs.remap(value, _ -> 0), first, binder.randomsSoFar() - first));
         }
         return value;
     }
@@ -60,9 +61,11 @@ final class RandomCalls {
         long first = binder.randomsSoFar();
         Expr value = column(binding);
         long count = binder.randomsSoFar() - first;
+        Expr outline = count == 0 ? value : written.getLast().outline();
         for (int i = 0; i < earlier; i++) {
             Written other = written.get(i);
             if (other.count() == count
+                    && other.outline().equals(outline)
                     && binder.countingRandomsFrom(other.first(), binding).equals(other.value())) {
                 return other.value();
             }

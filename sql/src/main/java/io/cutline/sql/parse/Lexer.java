@@ -17,9 +17,8 @@ public final class Lexer {
     private static final int MAX_OPERATOR_LENGTH = 63;
     private static final String CUT_KEY = "cutline.cut_key";
 
-    /** The first group shows a SET that has been commented out. The second is the key, if that is well formed. */
-    private static final Pattern KEY_IN_COMMENT =
-            Pattern.compile("(?i)(\\bset\\s++(?:(?:local|session)\\s++)?)?cutline\\.cut_key\\s*+=\\s*+(?:'([^']*+)')?");
+    /** Its group is the key, if that is well formed. */
+    private static final Pattern KEY_IN_COMMENT = Pattern.compile("cutline\\.cut_key\\s*+=\\s*+(?:'([^']*+)')?");
 
     private static final int MAX_TOKENS = 2_000_000;
     private static final int TOKENS_PER_CHARGE = 64;
@@ -145,15 +144,21 @@ public final class Lexer {
         readKeyInComment(start);
     }
 
+    /** A line comment must begin with its key, since it may be a statement that was commented out. Any other mention may be a remark. */
     private void readKeyInComment(int start) {
         if (!readsKeys) {
             return;
         }
+        int first = start + 2;
+        while (first < at && Character.isWhitespace(text.charAt(first))) {
+            first++;
+        }
         for (Matcher key = KEY_IN_COMMENT.matcher(text).region(start, at); cutKey.isEmpty() && key.find(); ) {
-            if (key.group(1) == null && key.group(2) == null) {
+            if (key.start() == first && key.group(1) == null) {
                 throw error("a cut key in a comment must be written as cutline.cut_key='key'", key.start());
+            } else if (key.start() == first || text.startsWith("/*", start)) {
+                cutKey = Optional.ofNullable(key.group(1));
             }
-            cutKey = key.group(1) == null ? Optional.of(key.group(2)) : Optional.empty();
         }
     }
 

@@ -2,6 +2,7 @@ package io.cutline.sql.session;
 
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Column;
+import io.cutline.core.data.ObjectVector;
 import io.cutline.core.data.Type;
 import io.cutline.sql.Prepared;
 import io.cutline.sql.parse.Lexer;
@@ -18,6 +19,8 @@ import java.util.Optional;
  * @param columns as the statement of that name had them when this was prepared
  */
 record PreparedCall(Statement.Execute call, StatementText text, Optional<List<Column>> columns) implements Prepared {
+    private static final int BYTES_PER_COLUMN = 96;
+
     /** A query whose one row has the arguments, as these types. */
     List<Token> argumentsAs(List<Type> types) {
         if (types.size() != call.arguments().size()) {
@@ -47,6 +50,15 @@ record PreparedCall(Statement.Execute call, StatementText text, Optional<List<Co
     @Override
     public long textBytes() {
         return text.bytes();
+    }
+
+    /** Its columns outlast a DEALLOCATE of the statement that they came from. */
+    @Override
+    public long extraBytes() {
+        return columns.stream()
+                .flatMap(List::stream)
+                .mapToLong(column -> BYTES_PER_COLUMN + ObjectVector.widthOf(column.name()))
+                .sum();
     }
 
     @Override

@@ -259,7 +259,7 @@ final class Queries implements QueryResult.Owner {
     }
 
     /** Gives what takes the charge back. */
-    private Runnable charge(long bytes) {
+    Runnable charge(long bytes) {
         if (bytes <= MOST_UNCHARGED_BYTES) {
             return () -> {};
         }

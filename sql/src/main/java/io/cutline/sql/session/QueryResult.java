@@ -82,6 +82,7 @@ final class QueryResult implements Result {
     private boolean complete;
     private boolean suspended;
     private boolean outlastsRows;
+    private long keptBytes;
 
     /** If so, the next rows have had their effects. */
     private boolean givenBack;
@@ -111,6 +112,15 @@ final class QueryResult implements Result {
         this.owner = owner;
         watch.meterBy(run.execution()::ownCpuNanos);
         watch.onCancel(run::cancel);
+    }
+
+    void keeps(long bytes) {
+        keptBytes = bytes;
+    }
+
+    @Override
+    public long keptBytes() {
+        return keptBytes;
     }
 
     @Override

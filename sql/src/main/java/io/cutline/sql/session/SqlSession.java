@@ -8,6 +8,7 @@ import io.cutline.core.access.Caller;
 import io.cutline.core.access.Limit;
 import io.cutline.core.access.Right;
 import io.cutline.core.access.Rights;
+import io.cutline.core.data.ObjectVector;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.value.Zone;
 import io.cutline.core.settings.NodeSetting;
@@ -88,6 +89,7 @@ final class SqlSession implements Session {
             return all;
         });
         Optional<String> firstKey = statements.stream()
+                .filter(statement -> !statement.tokens().getFirst().is("prepare"))
                 .flatMap(statement -> statement.cutKey().stream())
                 .findFirst();
         Iterator<StatementText> each = statements.iterator();
@@ -105,7 +107,7 @@ final class SqlSession implements Session {
                 StatementText statement = each.next();
                 amongSeveral = statements.size() > 1;
                 try {
-                    return guarded(() -> run(outlastsItsText(statement) ? statement : statement.orKey(firstKey), text));
+                    return guarded(() -> run(takesNoOtherKey(statement) ? statement : statement.orKey(firstKey), text));
                 } finally {
                     amongSeveral = false;
                 }
@@ -113,9 +115,13 @@ final class SqlSession implements Session {
         };
     }
 
-    /** Such a statement would keep another's cut key for those that come in later texts. */
-    private static boolean outlastsItsText(StatementText statement) {
-        return statement.tokens().getFirst().isIn(KEEPING_THEIR_KEY);
+    /** Some would keep another's cut key for statements of later texts, and an EXECUTE may have one from its PREPARE. */
+    private boolean takesNoOtherKey(StatementText statement) {
+        List<Token> tokens = statement.tokens();
+        return tokens.getFirst().isIn(KEEPING_THEIR_KEY)
+                || (tokens.getFirst().is("execute")
+                        && named.get(tokens.get(1).text()) instanceof PreparedQuery query
+                        && query.cutKey().isPresent());
     }
 
     private Result run(StatementText statement, String text) {
@@ -259,16 +265,15 @@ final class SqlSession implements Session {
                 return other.delivery().apply(other.query().undescribed(() -> execute(other.query(), values)));
             });
         }
-        return guarded(() -> statement instanceof PreparedQuery query
-                ? start(query, values, query.cutKey())
-                : command((PreparedCommand) statement));
+        return guarded(() ->
+                statement instanceof PreparedQuery query ? start(query, values) : command((PreparedCommand) statement));
     }
 
-    private Result start(PreparedQuery query, List<Object> values, Optional<String> cutKey) {
+    private Result start(PreparedQuery query, List<Object> values) {
         return started(
                 query.tokens(),
                 query.takeTimeSpent(host.scheduler().nanoTime()),
-                watch -> queries.start(query, values, cutKey, watch));
+                watch -> queries.start(query, values, query.cutKey(), watch));
     }
 
     private Result call(PreparedCall call) {
@@ -284,7 +289,18 @@ final class SqlSession implements Session {
             values = Lists.map(arguments.next().orElseThrow().columns(), column -> column.get(0));
         }
         arrival.countTowards(query);
-        return start(query, values, cutKey);
+        long valueBytes = values.stream().mapToLong(ObjectVector::widthOf).sum();
+        Result result =
+                started(query.tokens(), query.takeTimeSpent(host.scheduler().nanoTime()), watch -> {
+                    Runnable release = queries.charge(valueBytes);
+                    watch.onClose(_ -> release.run());
+                    return queries.start(query, values, cutKey, watch);
+                });
+        if (result instanceof QueryResult rows) {
+            // The statement may lose its name meanwhile.
+            rows.keeps(valueBytes + query.textBytes() + query.extraBytes());
+        }
+        return result;
     }
 
     @Override

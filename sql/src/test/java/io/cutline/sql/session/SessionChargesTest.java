@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutline.core.ErrorCode;
+import io.cutline.core.data.Batch;
 import io.cutline.core.data.ObjectVector;
+import io.cutline.core.data.Type;
+import io.cutline.core.data.Vector;
 import io.cutline.core.settings.NodeSetting;
 import io.cutline.sql.Result;
 import java.util.List;
@@ -55,6 +58,25 @@ class SessionChargesTest extends OneSession {
 
         run("PREPARE first AS SELECT 1; PREPARE third AS " + query + "; DEALLOCATE first");
         assertThat(node.memory.used()).isBetween(2 * each, 3 * each);
+    }
+
+    @Test
+    void aParsedExecuteIsChargedForItsColumns() {
+        run("PREPARE p AS SELECT 1 AS " + "x".repeat(100_000));
+        session.remember("call", session.prepare("EXECUTE p", List.of()));
+        run("DEALLOCATE p");
+        assertThat(node.memory.used()).isGreaterThan(100_000);
+    }
+
+    @Test
+    void anExecuteIsChargedForItsArgumentsAndSaysWhatItsResultKeeps() {
+        run("PREPARE p (text) AS SELECT length($1) /* " + "x".repeat(100_000) + " */");
+        long prepared = node.memory.used();
+        node.firstRows = new Batch(1, List.of(Vector.of(Type.TEXT, List.of("x".repeat(1 << 20)))));
+        try (Result result = session.run("EXECUTE p (repeat('x', 1048576))").next()) {
+            assertThat(node.memory.used()).isGreaterThan(prepared + (1 << 20));
+            assertThat(result.keptBytes()).isGreaterThan(prepared + (1 << 20));
+        }
     }
 
     @Test
