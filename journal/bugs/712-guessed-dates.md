@@ -9,7 +9,8 @@ Found by a model's independent test of the core, with `late_field_guesses_an_amb
 **The fix.** There is one reading, and it notes a guess as it notes a misfit.
 - In a field that is younger than some of the shard's rows, a guess is a misfit: queries name the document. That holds under the field's `ignore_malformed` too, as it does for a write. Only the session's setting reads the guess.
 - From wire level 10 on, an update whose merged source needs a guess has its patch read as a `PUT` would be.
-- A backup asks at its cut whether some field has such a misfit. The restore then maps the fields after the documents, so that it is one again.
+- A backup first asks whether some field of dates has a misfit. The restore then maps all fields after the documents, so that it is one again.
+  At first it asked after the copy, which failed every backup of over ten minutes (890), and only for an ambiguous date, which another misfit can hide (891). A model's independent test found both.
 - What earlier builds found of late dates is forgotten once. New commits write those numbers with a plus sign, which 5ab525a0 reads too.
 
 **A first fix was undone.** It read such a date as NULL, by a scoped value around every reading. A model's independent test broke that three ways. A restore compares instants, so a backup with a nested late date
@@ -24,6 +25,6 @@ So the columns keep what the releases store, and only the check is new.
 
 **Tests.** `OneReadingTest`, `FittingFieldsTest`, and `BackupTest.anAmbiguousDate…`.
 
-**The cost.** An ambiguous date that `import` or a restore brings to a late field may be an error when it is read, where it was a guess. A backup counts each column of dates once more. After the upgrade, the first query of a late date field parses the sources once more.
+**The cost.** An ambiguous date that `import` or a restore brings to a late field may be an error when it is read, where it was a guess. A backup counts each column of dates once more, and an index with a misfit among its dates is restored with every field late. After the upgrade, the first query of a late date field parses the sources once more.
 
 **Left.** Until `finish-upgrade` an update still takes such a date. Rows from below wire level 8 are read as their build did, in late fields too.

@@ -7,7 +7,8 @@
 **Fix, within a run.** Such an update is first sent with an empty `doc` and no `upsert`. That changes nothing, needs no right to read, and says whether the document exists. Then goes either a `create` of the `upsert` or the `doc` alone, and each of those can be repeated.
 A `create` that surely meets another writer's document becomes the merge. A conditional action that is refused after a lost reply is reported as perhaps applied.
 
-**Fix, between runs.** Before any change, `Upserts` reads the documents that such updates would find. If one equals its `upsert`, or has several actions in the file, an earlier run may have stored it, and the user is asked: `--rerun` or `--no-rerun`.
+**Fix, between runs.** Before any change, `Upserts` reads the documents that such updates would find. If one equals its `upsert`, but for the keys that the file's later updates set, an earlier run may have stored it, and the user is asked: `--rerun` or `--no-rerun`.
+At first any document with several actions counted, so `--rerun` dropped the first update of one that was there before. A model's independent test found that (892).
 Yesterday's file can leave the very same document, so no program can tell.
 
 | not chosen | why |

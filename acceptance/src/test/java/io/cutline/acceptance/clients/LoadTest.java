@@ -343,6 +343,23 @@ class LoadTest {
         assertThat(rows(query)).isEqualTo(Json.parse("[[\"new\", 2, 1], [\"old\", 2, 0], [\"twice\", 2, 2]]"));
     }
 
+    @Test
+    void aRerunAppliesEveryUpdateOfADocumentThatWasThereBefore() throws IOException {
+        cluster.rest(0).put("/reruns", """
+                {"mappings": {"properties": {"a": {"type": "long"}, "b": {"type": "long"}}}}""").require();
+        cluster.rest(0).put("/reruns/_doc/old", "{\"a\": 7, \"b\": 7}").require();
+        Path file = Files.writeString(dir.resolve("reruns.json"), """
+                {"update": {"_id": "old"}}
+                {"doc": {"a": 1}, "upsert": {"a": -1, "b": -1}}
+                {"update": {"_id": "old"}}
+                {"doc": {"b": 2}, "upsert": {"a": -1, "b": -1}}
+                """);
+
+        load("reruns", file, cluster.node(0).http(), "--rerun").require();
+
+        assertThat(rows("SELECT a, b FROM reruns")).hasToString("[[1,2]]");
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void theUsualTimesOfJsonAreDates(boolean isDynamic) throws IOException {

@@ -40,7 +40,7 @@ final class BackupAttempt {
     private final BackupWriter writer;
     private final Map<String, JsonNode> uuids = new HashMap<>();
     private final Map<String, Tombstones> tombstones = new LinkedHashMap<>();
-    private final Set<String> withAmbiguousDates = new HashSet<>();
+    private final Set<String> withMisfitDates = new HashSet<>();
     private Optional<Definitions> definitions = Optional.empty();
 
     BackupAttempt(RestClient rest, Set<String> names, CutReader reader, BackupWriter writer) {
@@ -80,6 +80,9 @@ final class BackupAttempt {
         Map<String, CutReader.Columns> columns = new LinkedHashMap<>();
         for (String name : names) {
             columns.put(name, prepare(name));
+            if (reader.hasMisfitAmong(name, columns.get(name).dates())) {
+                withMisfitDates.add(name);
+            }
         }
         copyTombstones();
         JsonNode aliases = aliases();
@@ -91,13 +94,8 @@ final class BackupAttempt {
             writer.add(document, tombstones.get(document.index()).isEarlier(place));
         });
         Definitions defined = defineOnce(aliases);
-        JsonNode cut = reader.cut();
-        for (String name : names) {
-            if (reader.hasLateAmbiguousDate(name, columns.get(name).dates())) {
-                withAmbiguousDates.add(name);
-            }
-        }
         reader.releaseCut();
+        JsonNode cut = reader.cut();
         List<Manifest.Index> indices = new ArrayList<>();
         for (String name : names) {
             indices.add(entry(
@@ -218,7 +216,7 @@ final class BackupAttempt {
                 writer.widthsOf(name, false),
                 writer.widthsOf(name, true),
                 contents.documents(),
-                new Manifest.Dates(columns.dates(), contents.dates(), withAmbiguousDates.contains(name)),
+                new Manifest.Dates(columns.dates(), contents.dates(), withMisfitDates.contains(name)),
                 writer.hasTombstones(name));
     }
 

@@ -96,20 +96,23 @@ final class CutReader implements AutoCloseable {
         execute("BEGIN ISOLATION LEVEL REPEATABLE READ");
     }
 
-    /** At the cut that is held. Such a date is read here as its guess and not as NULL, so no width shows it. */
-    boolean hasLateAmbiguousDate(String index, DateColumns dates) throws SQLException {
+    /**
+     * An ambiguous date that is older than its field is read here as its guess and not as NULL, so no width shows it. A node names only the
+     * first misfit that it meets, so any counts. Ask before the cut is held, since a transaction takes no statement after ten minutes.
+     */
+    boolean hasMisfitAmong(String index, DateColumns dates) throws SQLException {
         for (String count : knowsMisfits ? dates.counts(index) : List.<String>of()) {
-            execute("SAVEPOINT misfits; SET LOCAL cutline.ignore_malformed = off");
+            execute("SET cutline.ignore_malformed = off");
             try {
                 execute(count);
             } catch (SQLException e) {
                 if (!PSQLState.DATATYPE_MISMATCH.getState().equals(e.getSQLState())) {
                     throw e;
-                } else if (e.getMessage().contains("the date is ambiguous")) {
+                } else if (e.getMessage().contains("does not fit")) {
                     return true;
                 }
             } finally {
-                execute("ROLLBACK TO misfits; RELEASE misfits");
+                readMisfitsAsNull();
             }
         }
         return false;

@@ -34,7 +34,7 @@ record IndexRestore(
         System.out.println("Restoring " + index.name() + ". If this stops, delete the index before you try again.");
         Manifest.Dates dates = Objects.requireNonNullElse(
                 index.dates(), new Manifest.Dates(DateColumns.NONE, Fingerprint.EMPTY, false));
-        Sent sent = createAndFill(dates.someAreAmbiguous() ? Early.NOTHING : Early.ALL, backup);
+        Sent sent = createAndFill(dates.haveMisfits() ? Early.NOTHING : Early.ALL, backup);
         // The other columns follow from sources and the mapping, so none is read, and every width is 0.
         CutReader.Contents found = reader.read(
                         Map.of(index.name(), new CutReader.Columns(List.of(), dates.columns())), (_, _) -> {})

@@ -78,12 +78,13 @@ record Manifest(
     /**
      * What the cluster made of an index's dates.
      *
-     * @param someAreAmbiguous and older than their field. A restore that mapped it first would accept their guesses
+     * @param haveMisfits whether some do not fit their field, as an ambiguous one that is older does not. A restore that mapped it first
+     *     would accept its guess
      */
     record Dates(
             DateColumns columns,
             Fingerprint values,
-            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean someAreAmbiguous) {}
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean haveMisfits) {}
 
     /** Of documents. */
     record File(String name, int width, boolean isEarlier) {
