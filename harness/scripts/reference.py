@@ -66,6 +66,7 @@ class Cluster:
             f"{name}: {result['joins_per_s']}/s p50={float(answered['p50']):.1f} p99={float(answered['p99']):.1f}",
             f"failed={result['failed']} refused={timed['shedding']['refused']['count']} cores={result['node_cores']}",
             f"writes={result['writes_per_s']} bulk={result['bulk_p99_ms']} checked={result['checked']}",
+            f"sent_late={float(timed['lateness']['p99']):.0f}",
             *([] if result["load_s"] == "NaN" else [f"load_s={result['load_s']}"]),
             *(
                 f"{kind.lower()}={float(times['p50']):.1f}/{float(times['p99']):.0f}({times['count']})"

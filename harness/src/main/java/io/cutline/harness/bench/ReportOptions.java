@@ -22,6 +22,7 @@ import picocli.CommandLine.Option;
 final class ReportOptions {
     private static final Duration CHECK_TIME = Duration.ofSeconds(30);
     private static final int VOID = 1;
+    private static final int NOT_OFFERED = 4;
 
     @Option(
             names = "--check-seconds",
@@ -69,7 +70,10 @@ final class ReportOptions {
         Report report = Report.of(run, check(run, answers, totals, records));
         report.write(json);
         new ReportPrinter(System.out).print(report);
-        return report.verdict().wrong().isEmpty() ? 0 : VOID;
+        if (!report.verdict().wrong().isEmpty()) {
+            return VOID;
+        }
+        return report.starvedItsWriter() ? NOT_OFFERED : 0;
     }
 
     private Verdict check(Recording run, List<Answer> answers, Totals totals, Records records)

@@ -28,6 +28,13 @@ public final class QueryLoad implements AutoCloseable {
 
     private static final int MOST_WAITING = 100_000;
     private static final int CONNECTING_THREADS = 16;
+
+    /**
+     * Once the generator is slower than the nodes, no connection's thread blocks. Thousands would leave the writer and the meter no CPU, so
+     * more connections than this share a few threads. There a long answer holds up the clocks of others, which a flood can bear.
+     */
+    private static final int MOST_PLATFORM_THREADS = 1_000;
+
     /** How long after the end of a run its queries may still be answered. */
     private static final Duration GRACE = Duration.ofMinutes(2);
 
@@ -66,9 +73,7 @@ public final class QueryLoad implements AutoCloseable {
     /** Returns when the schedule has ended and every query is answered or given up. */
     public void run(Schedule schedule, Rate perSecond, QueryMix mix, RandomGenerator random, Listener listener) {
         var run = new Run(schedule, listener);
-        CompletableFuture<Void> served = Threads.start(() -> Threads.runAll(analysts.stream()
-                .<Runnable>map(analyst -> () -> run.serve(analyst))
-                .toList()));
+        CompletableFuture<Void> served = Threads.start(() -> forEachAnalyst(run::serve));
         schedule.poisson(perSecond, random, planned -> run.offer(Arrival.draw(mix, random, planned)));
         run.ended = true;
         served.copy()
@@ -84,15 +89,27 @@ public final class QueryLoad implements AutoCloseable {
     /** A closed loop instead: each connection sends a query, and the next when that is answered, until the schedule ends. */
     public void runClosed(Schedule schedule, QueryMix mix, Listener listener) {
         var run = new Run(schedule, listener);
-        Threads.runAll(analysts.stream()
-                .<Runnable>map(analyst -> () -> {
-                    do {
-                        listener.samples()
-                                .accept(run.ask(
-                                        analyst, Arrival.draw(mix, ThreadLocalRandom.current(), schedule.now())));
-                    } while (schedule.now() < schedule.end());
-                })
-                .toList());
+        forEachAnalyst(analyst -> {
+            do {
+                listener.samples()
+                        .accept(run.ask(analyst, Arrival.draw(mix, ThreadLocalRandom.current(), schedule.now())));
+            } while (schedule.now() < schedule.end());
+        });
+    }
+
+    /** Side by side. Returns when all have. */
+    private void forEachAnalyst(Consumer<Analyst> work) {
+        List<Runnable> tasks = analysts.stream()
+                .<Runnable>map(analyst -> () -> work.accept(analyst))
+                .toList();
+        if (tasks.size() <= MOST_PLATFORM_THREADS) {
+            Threads.runAll(tasks);
+        } else {
+            CompletableFuture.allOf(tasks.stream()
+                            .map(task -> CompletableFuture.runAsync(task, Thread::startVirtualThread))
+                            .toArray(CompletableFuture<?>[]::new))
+                    .join();
+        }
     }
 
     @Override

@@ -20,6 +20,7 @@ import java.util.stream.Stream;
  * @param aroundFault the time before the first fault, and the 30 seconds around each fault and each return
  * @param aroundSurge the time before a surge of load, the surge, and the time from 5 seconds after it
  * @param errors the commonest reasons for failed requests, warm-up included, and how often each came
+ * @param bulkLateness how long after its planned time each bulk of the timed part was sent. Unlike a join, it waits for no connection
  */
 public record Report(
         Setup setup,
@@ -30,7 +31,11 @@ public record Report(
         Map<String, Window> aroundFault,
         Map<String, Window> aroundSurge,
         Map<String, Long> errors,
+        Spread bulkLateness,
         Verdict verdict) {
+    /** A bulk that takes longer breaks a promise, which would then be the generator's doing. */
+    private static final int MOST_LATENESS_MILLIS = 4_000;
+
     private static final int LEAD_SECONDS = 5;
     private static final int TRAIL_SECONDS = 25;
     private static final int SECONDS_TO_RECOVER = 5;
@@ -53,7 +58,16 @@ public record Report(
                 aroundFault(run),
                 aroundSurge(run),
                 errors(run),
+                Spread.of(run.bulks().stream()
+                        .map(Sample::timing)
+                        .filter(timing -> timing.planned() >= 0)
+                        .mapToDouble(timing -> (timing.sent() - timing.planned()) / 1e6)),
                 verdict);
+    }
+
+    /** Whether the generator failed to offer the writes, so that the figures say nothing of the cluster. */
+    public boolean starvedItsWriter() {
+        return bulkLateness.p99() > MOST_LATENESS_MILLIS;
     }
 
     public void write(Path file) throws IOException {

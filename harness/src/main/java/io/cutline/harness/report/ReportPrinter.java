@@ -136,6 +136,14 @@ public final class ReportPrinter {
                     setup.seed(), verdict.checked(), verdict.wrong().size());
             return;
         }
+        if (report.starvedItsWriter()) {
+            out.println(
+                    "The generator could not send its bulks in time. Give it more cores, or share the load with --generator.");
+            out.printf(
+                    "VOID seed=%d bulks_sent_late_p99_ms=%.0f%n",
+                    setup.seed(), report.bulkLateness().p99());
+            return;
+        }
         out.printf("RESULT profile=%s seed=%d cache=%s", setup.profile(), setup.seed(), setup.cache() ? "on" : "off");
         out.printf(
                 " load_s=%.1f offered_joins=%.1f",

@@ -1,16 +1,22 @@
 package io.cutline.harness.report;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutline.harness.history.Verdict;
 import io.cutline.harness.load.Rate;
 import io.cutline.harness.load.Sample;
 import io.cutline.harness.workload.Profile;
 import io.cutline.harness.workload.QueryKind;
+import java.io.ByteArrayOutputStream;
+import java.io.PrintStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class WindowTest {
     private static final long MS = 1_000_000;
@@ -78,6 +84,19 @@ class WindowTest {
         assertThat(shed.otherFailures()).isEqualTo(1);
         assertThat(shed.promptWritesPerSecond()).isEqualTo(7);
         assertThat(shed.refusedWritesPerSecond()).isEqualTo(2);
+    }
+
+    @ParameterizedTest(name = "sent after {0} ms, and answered after {1}")
+    @CsvSource({"5000, 5010, true", "10, 9000, false"})
+    void aRunIsVoidIfItsBulksWereSentLateButNotIfTheyWereAnsweredLate(
+            long sentMillis, long doneMillis, boolean isVoid) {
+        bulks.add(new Sample.Bulk(new Sample.Timing(0, 0, sentMillis * MS, doneMillis * MS), null, 100, 100, 0));
+        List<Usage> usage = List.of(new Usage(10, 1, 1, 1, 1, 1, 1));
+        Recording run = new Recording(TEN_SECONDS, joins, bulks, List.of(), usage, outages);
+        ByteArrayOutputStream text = new ByteArrayOutputStream();
+        new ReportPrinter(new PrintStream(text, true, UTF_8)).print(Report.of(run, Verdict.unchecked(List.of())));
+
+        assertThat(text.toString(UTF_8).lines().toList().getLast()).startsWith(isVoid ? "VOID" : "RESULT");
     }
 
     private Window window() {
