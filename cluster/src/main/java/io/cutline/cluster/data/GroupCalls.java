@@ -152,9 +152,20 @@ public final class GroupCalls {
         @Tag(5)
         record Confirm(UUID id, int writeCount) implements Operation {}
 
-        /** @param mostBytes the largest document that the sender has room for, or 0 for any */
+        /**
+         * @param mostBytes the largest document that the sender has room for, or 0 for any
+         * @param hasHadItsTurn whether a read of all this group's documents has been sent, and answered, since the client asked. That has
+         *     kept out every write that had failed by then
+         */
         @Tag(1)
-        record Get(int shard, String id, @Added(tag = 1) int mostBytes) implements Operation {}
+        record Get(
+                int shard,
+                String id,
+                @Added(tag = 1) int mostBytes,
+
+                @Since(value = 10, early = true) @Added(tag = 2, skippable = true)
+                boolean hasHadItsTurn)
+                implements Operation {}
 
         @Tag(2)
         record Count() implements Operation {}
@@ -206,6 +217,7 @@ public final class GroupCalls {
         /**
          * @param reached the last entry that the result can rest on, for the sender to witness. Empty from a build of wire level 8
          * @param count of the leader's line, for tickets
+         * @param heldNanos for how long a write waited in that line for a far slower sender, which is no sign of a flood
          */
         @Tag(0)
         record Done(
@@ -217,19 +229,26 @@ public final class GroupCalls {
                 Optional<WitnessedEntry> reached,
 
                 @Since(value = 9, early = true) @Added(tag = 21, skippable = true)
-                long count)
+                long count,
+
+                @Since(value = 10, early = true) @Added(tag = 22, skippable = true)
+                long heldNanos)
                 implements Reply {
             Done(Result result, long appliedIndex, LeaderTime now, long count) {
-                this(result, appliedIndex, Optional.of(now), Optional.empty(), count);
+                this(result, appliedIndex, Optional.of(now), Optional.empty(), count, 0);
             }
 
             /** For a model of a leader, which has no clock and no line. */
             Done(Result result, long appliedIndex) {
-                this(result, appliedIndex, Optional.empty(), Optional.empty(), Ticket.UNHEARD);
+                this(result, appliedIndex, Optional.empty(), Optional.empty(), Ticket.UNHEARD, 0);
             }
 
             Done reaching(WitnessedEntry entry) {
-                return new Done(result, appliedIndex, now, Optional.of(entry), count);
+                return new Done(result, appliedIndex, now, Optional.of(entry), count, heldNanos);
+            }
+
+            Done heldFor(long nanos) {
+                return new Done(result, appliedIndex, now, reached, count, nanos);
             }
         }
 

@@ -53,6 +53,11 @@ final class GroupLeader {
     /** Reads and other writes pass one that waits for room. After this long it is late, since its client may have sent one of them. */
     private static final Duration MOST_UNASKED_WAIT = Duration.ofSeconds(1);
 
+    /** A write is told that it was held if it waits in the line for this long, and for so many of its own round trips. */
+    private static final Duration LONG_HOLD = Duration.ofMillis(300);
+
+    private static final int FAR_SLOWER = 4;
+
     private final LeaderLog raft;
     private final GroupMachine machine;
     private final Timeline timeline;
@@ -188,7 +193,10 @@ final class GroupLeader {
                 .catchUpWith(cameNanos)
                 .thenCompose(_ -> lastCheck.apply(
                         passesAFailedWrite.getAsBoolean() ? sendAgain(request, Reason.BEHIND_A_FAILED_WRITE) : reply));
-        return keysRead.isEmpty() ? serve(request, checks) : readInTurn(request, keysRead.get(), checks);
+        boolean hasHadItsTurn = request.operation() instanceof Operation.Get get && get.hasHadItsTurn();
+        return keysRead.isEmpty() || hasHadItsTurn
+                ? serve(request, checks)
+                : readInTurn(request, keysRead.get(), checks);
     }
 
     /** No clock need say which writes have failed: a read waits for all that came before it, and has the others confirmed. */
@@ -387,10 +395,16 @@ final class GroupLeader {
             Request request, LeaderTime came, KeptWrites.Kept writes, Batcher<Taken, Reply> ofItsTerm) {
         Operation.Apply apply = writes.apply();
         int[] keys = apply.keys();
+        long roundTripNanos = request.ticket().map(Ticket::roundTripNanos).orElse(0L);
+        long linedUpNanos = scheduler.nanoTime();
         Supplier<CompletableFuture<Reply>> pass = () -> {
+            long heldNanos = scheduler.nanoTime() - linedUpNanos;
             CompletableFuture<Reply> outcome = ofItsTerm.add(new Taken(apply, request), apply.bytes());
             inTheLog.add(request.term(), keys, outcome);
-            return outcome.whenComplete((_, _) -> writes.room().leave().run());
+            // In a flood all senders are slow, and wait for one another.
+            boolean wasHeld = heldNanos > LONG_HOLD.toNanos() && heldNanos > FAR_SLOWER * roundTripNanos;
+            return outcome.whenComplete((_, _) -> writes.room().leave().run())
+                    .thenApply(reply -> wasHeld && reply instanceof Reply.Done done ? done.heldFor(heldNanos) : reply);
         };
         long lateNanos = came.nanos() - request.stale().orElseThrow().nanos();
         boolean isLate = lateNanos > 0 || now(request.term()).nanos() - came.nanos() > MOST_UNASKED_WAIT.toNanos();
@@ -402,7 +416,6 @@ final class GroupLeader {
                 return entered.get();
             }
         }
-        long roundTripNanos = request.ticket().map(Ticket::roundTripNanos).orElse(0L);
         Duration hold = line.reserve(apply.id(), keys, roundTripNanos);
         gate.sentBack().keep(machine, writes, scheduler, hold, Math.max(lateNanos, roundTripNanos));
         return CompletableFuture.completedFuture(sendAgain(request, Reason.UNCONFIRMED));

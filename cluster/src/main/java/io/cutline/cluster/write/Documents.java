@@ -237,6 +237,7 @@ public final class Documents {
         WriteWindow.Sent sent = bulk.visit().send(group.id(), bytes);
         return call(new Chunk(bulk.index(), group, chunk, bulk.asker()), bytes)
                 .handle((written, failure) -> {
+                    sent.noteHold(context.leaders().heldNanos(group.id()));
                     sent.ended(failure == null);
                     if (failure == null) {
                         unsent.answered(chunk, written, context.scheduler().nanoTime());
@@ -362,6 +363,16 @@ public final class Documents {
      * @param makeRoom is told how many more bytes the document needs: a wide one before it is fetched. It runs on a thread of its own, and may throw
      */
     public CompletableFuture<Lookup> get(IndexInfo index, String id, IntConsumer makeRoom) {
+        return get(index, id, false, makeRoom);
+    }
+
+    /** For the reads of one request, which must have come by now. */
+    public SharedTurns shareTurns() {
+        return new SharedTurns(this, context);
+    }
+
+    /** See {@link Operation.Get#hasHadItsTurn}. */
+    CompletableFuture<Lookup> get(IndexInfo index, String id, boolean hasHadItsTurn, IntConsumer makeRoom) {
         index.requireWhole();
         UUID group = index.groupOf(index.shardOf(id)).id();
         Optional<WriteDoor.Visit> visit = door.enterToRead(index.name(), group);
@@ -369,20 +380,22 @@ public final class Documents {
             return CompletableFuture.failedFuture(WriteDoor.tooManyWait());
         }
         WriteWindow.Sent sent = visit.get().send(group, 0);
-        return get(index, id, 0, makeRoom).whenComplete((_, failure) -> {
+        return fetch(index, id, hasHadItsTurn, 0, makeRoom).whenComplete((_, failure) -> {
             sent.ended(failure == null);
             visit.get().leave();
         });
     }
 
-    private CompletableFuture<Lookup> get(IndexInfo index, String id, int chargedBytes, IntConsumer makeRoom) {
+    private CompletableFuture<Lookup> fetch(
+            IndexInfo index, String id, boolean hasHadItsTurn, int chargedBytes, IntConsumer makeRoom) {
         int shard = index.shardOf(id);
-        Operation get = new Operation.Get(shard, id, Math.max(chargedBytes, GroupCalls.NARROW_BYTES));
+        Operation get = new Operation.Get(shard, id, Math.max(chargedBytes, GroupCalls.NARROW_BYTES), hasHadItsTurn);
         return LeaderCall.start(context, index, index.groupOf(shard), get).thenCompose(result -> {
             if (result instanceof Result.TooWide(int bytes)) {
                 // With some to spare, since the document may be growing.
                 int roomBytes = bytes + bytes / 8;
-                return charge(roomBytes - chargedBytes, makeRoom).thenCompose(_ -> get(index, id, roomBytes, makeRoom));
+                return charge(roomBytes - chargedBytes, makeRoom)
+                        .thenCompose(_ -> fetch(index, id, hasHadItsTurn, roomBytes, makeRoom));
             }
             Lookup lookup = ((Result.Found) result).lookup();
             return lookup instanceof Lookup.Found found

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 
 /**
@@ -41,6 +42,8 @@ public final class LeaderCache {
     /** When a cluster is overloaded every call is slow, and polling for all of them would keep it so. */
     private static final Duration OVERLOADED_GAP = Duration.ofMillis(200);
 
+    private static final int WRITES_IN_A_MEAN = 8;
+
     /** A node that said that it led in this term, had applied the log this far, and had counted so many requests in its line. */
     record Leader(String node, long term, long appliedIndex, LeaderTime.Heard time, long count) {
         Leader havingApplied(long index) {
@@ -55,6 +58,7 @@ public final class LeaderCache {
     private final PeerHealth health;
     private final AwakeClock awakeClock;
     private final Map<UUID, Leader> known = new HashMap<>();
+    private final Map<UUID, Long> heldNanos = new ConcurrentHashMap<>();
     private final Map<UUID, Map<String, Polls>> polls = new HashMap<>();
     private final SetMultimap<UUID, Waiter> waiters = LinkedHashMultimap.create();
 
@@ -85,6 +89,15 @@ public final class LeaderCache {
     void answered(UUID group, Leader leader, GroupCalls.Reply.Done reply) {
         LeaderTime.Heard time = reply.now().map(this::justHeard).orElse(leader.time());
         answered(group, new Leader(leader.node(), leader.term(), reply.appliedIndex(), time, reply.count()));
+        if (reply.result() instanceof GroupCalls.Result.Written) {
+            long mean = heldNanos(group) + Math.floorDiv(reply.heldNanos() - heldNanos(group), WRITES_IN_A_MEAN);
+            heldNanos.compute(group, (_, _) -> mean > 0 ? mean : null);
+        }
+    }
+
+    /** How long the last writes to this group waited for slower senders, on average. For any thread. */
+    long heldNanos(UUID group) {
+        return heldNanos.getOrDefault(group, 0L);
     }
 
     /** The same, for an attempt that was sent back. */

@@ -110,12 +110,15 @@ final class WriteWindow {
 
         int sentSinceAnswer;
 
+        /** How long its leader has lately made writes wait for a slow node's. Refusing would not shorten that, so the window spans that much more. */
+        long heldNanos;
+
         Group(long now) {
             answeredNanos = now;
         }
 
         double windowAt(long now) {
-            return windowBytes * Math.exp((double) (answeredNanos - now) / WAIT_NANOS);
+            return windowBytes * Math.exp((double) (answeredNanos - now) / (double) (WAIT_NANOS + heldNanos));
         }
 
         long waitNanos(long now) {
@@ -148,7 +151,9 @@ final class WriteWindow {
 
         boolean isFull(long now) {
             double allowedNanos = Math.clamp(WAIT_PER_LONE_WRITE * loneNanos, (double) WAIT_NANOS, LONGEST_WAIT_NANOS);
-            return countedBytes() > windowAt(now) * allowedNanos / WAIT_NANOS;
+            // The hold counts twice, or a window that its first seconds have narrowed would hardly grow again.
+            double forHold = 1 + (double) heldNanos / (double) (WAIT_NANOS + heldNanos);
+            return countedBytes() > windowAt(now) * forHold * allowedNanos / WAIT_NANOS;
         }
 
         long countedBytes() {
@@ -185,6 +190,13 @@ final class WriteWindow {
             this.group = group;
             this.bytes = bytes;
             isLone = group.underWay.isEmpty() && !isFlooded(sentNanos);
+        }
+
+        /** @param nanos how long writes to its group now wait for a slow node's */
+        void noteHold(long nanos) {
+            synchronized (WriteWindow.this) {
+                group.heldNanos = nanos;
+            }
         }
 
         void ended(boolean answered) {

@@ -244,7 +244,7 @@ class DataServiceTest {
 
             lease = new CompletableFuture<>();
             List<CompletableFuture<GroupCalls.Reply>> reads = Stream.generate(
-                            () -> send.apply(new GroupCalls.Operation.Get(0, "1", 0)))
+                            () -> send.apply(new GroupCalls.Operation.Get(0, "1", 0, false)))
                     .limit(40)
                     .toList();
             // The pool has room for 16 at the very most, and a quarter of it for 5.

@@ -7,6 +7,8 @@ import io.cutline.cluster.data.GroupCalls.Reply;
 import io.cutline.cluster.data.GroupCalls.Request;
 import io.cutline.cluster.ticket.Ticket;
 import io.cutline.cluster.write.Documents;
+import io.cutline.cluster.write.SharedTurns;
+import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.knob.Tuning;
 import io.cutline.core.wire.Codec;
@@ -206,6 +208,52 @@ class TicketSimulationTest {
         if (isWaitedFor || (roundTripMillis < 3900 && load != Load.SHARED_HOT_DOCUMENT)) {
             assertThat(slowWrites).allMatch(write -> write.isAcknowledgedWithin(4 * roundTripMillis + 200));
         }
+    }
+
+    @ParameterizedTest(name = "round trip of {0} ms")
+    @ValueSource(ints = {800, 1500, 3400})
+    void theReadsOfOneRequestWaitForASlowNodeOnlyTwice(int roundTripMillis) {
+        Clients clients = besideASlowWriterOfHot(roundTripMillis);
+        SharedTurns turns = clients.story.crowd.getLast().shareTurns();
+        CompletableFuture<?> all = CompletableFuture.completedFuture(null);
+        for (int read = 0; read < 20; read++) {
+            all = all.thenCompose(_ -> turns.get(clients.story.index, "hot", _ -> {}));
+        }
+        Sent reads = clients.timed(all);
+        clients.sim.run(Duration.ofSeconds(10));
+
+        assertThat(reads).matches(its -> its.isAcknowledgedWithin(2 * roundTripMillis + 500));
+    }
+
+    @ParameterizedTest(name = "round trip of {0} ms")
+    @ValueSource(ints = {1000, 1500, 1800})
+    void waitingForASlowNodeIsNoFlood(int roundTripMillis) {
+        Clients clients = besideASlowWriterOfHot(roundTripMillis);
+        Documents sound = clients.story.crowd.getLast();
+        for (int step = 0; step < 300; step++) {
+            try {
+                sound.requireRoom("i");
+                sound.write(clients.story.index, List.of(new Write.Index("hot", new byte[150_000], Optional.empty())));
+            } catch (CutlineException _) {
+                assertThat(Duration.ofMillis(50L * step)).as("a refusal").isLessThan(Duration.ofSeconds(5));
+            }
+            clients.sim.run(Duration.ofMillis(50));
+        }
+    }
+
+    /** Its first node has for 10 s written that document five times a second, and goes on for 20 s. */
+    private Clients besideASlowWriterOfHot(int roundTripMillis) {
+        Clients clients = new Clients(1, List.of(), 2, Bug.NONE);
+        clients.story.crowd.forEach(node -> clients.write(node, List.of("hot"), NEVER));
+        clients.sim.run(Duration.ofSeconds(2));
+        clients.sim.network().slowDown("c0", Duration.ofMillis(roundTripMillis));
+        for (int step = 0; step < 150; step++) {
+            clients.sim.after(
+                    Duration.ofMillis(200L * step),
+                    () -> clients.write(clients.story.crowd.getFirst(), List.of("hot"), NEVER));
+        }
+        clients.sim.run(Duration.ofSeconds(10));
+        return clients;
     }
 
     @ParameterizedTest(name = "round trip of {0} ms")

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Suppliers;
 import io.cutline.cluster.write.Documents;
 import io.cutline.cluster.write.ReadWindow;
+import io.cutline.cluster.write.SharedTurns;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.Glob;
@@ -143,7 +144,7 @@ public final class DocumentEndpoints {
         String id = Action.checkedId(request.segment("id"));
         IndexInfo index = readable(documents, request, request.segment("index"));
         SourceFilter filter = SourceFilter.of(request, MissingNode.getInstance());
-        Seen seen = lookUp(request, index, id, filter).join();
+        Seen seen = lookUp(request, documents.shareTurns(), index, id, filter).join();
         return new Reply.Streamed(
                 seen.lookup() instanceof Lookup.Found ? 200 : 404,
                 json -> write(json, request, seen.index(), id, seen.lookup(), filter));
@@ -190,7 +191,8 @@ public final class DocumentEndpoints {
     /** @param index the one that answered, which a reshape may have put in the place of the one that was asked */
     private record Seen(IndexInfo index, Lookup lookup) {}
 
-    private CompletableFuture<Seen> lookUp(Request request, IndexInfo index, String id, SourceFilter filter) {
+    private CompletableFuture<Seen> lookUp(
+            Request request, SharedTurns turns, IndexInfo index, String id, SourceFilter filter) {
         // It arrives in a message, and is copied out of that. A filter makes text of it, and then more text.
         IntConsumer makeRoom = bytes -> {
             synchronized (request.memory()) {
@@ -199,9 +201,7 @@ public final class DocumentEndpoints {
         };
         return documents
                 .rerouting()
-                .read(
-                        index,
-                        holder -> documents.get(holder, id, makeRoom).thenApply(lookup -> new Seen(holder, lookup)));
+                .read(index, holder -> turns.get(holder, id, makeRoom).thenApply(lookup -> new Seen(holder, lookup)));
     }
 
     private record Wanted(String index, String id, SourceFilter filter) {}
@@ -222,6 +222,7 @@ public final class DocumentEndpoints {
 
     private void writeInRounds(JsonGenerator json, Request request, List<Wanted> wanted, ReadWindow.Reads reads)
             throws IOException {
+        SharedTurns turns = documents.shareTurns();
         Map<String, CompletableFuture<IndexInfo>> indices = new LinkedHashMap<>();
         for (int from = 0; from < wanted.size(); from += GETS_AT_ONCE) {
             request.client().requirePresent();
@@ -232,7 +233,7 @@ public final class DocumentEndpoints {
                                     each.index(),
                                     name -> CompletableFuture.supplyAsync(
                                             () -> readable(documents, request, name), Runnable::run))
-                            .thenCompose(index -> lookUp(request, index, each.id(), each.filter())
+                            .thenCompose(index -> lookUp(request, turns, index, each.id(), each.filter())
                                     .<Reply.Writer>thenApply(seen -> out ->
                                             write(out, request, seen.index(), each.id(), seen.lookup(), each.filter())))
                             .exceptionally(failure -> out -> write(out, each, CutlineException.of(failure))))
