@@ -19,8 +19,10 @@
 | 5ab525a0 | 8 | 39.3 |
 | without the flag, and with the shares' fix | 22, and 10 under a profiler | 4.1, 8.8 |
 | with cheap refusals too | 32, 35, 22, 26, and 26 and 18 under profilers | 3.1, 3.6, **4.9, 4.8,** 3.8, **6.0** |
+| the same, half an hour later | 17 | **6.8** |
+| 5ab525a0 just before that, with the flag and the shares switched off, and trained on a quieter machine | 25, where the finder had about 150 | 4.6 |
 
-**On such cores the script's 4 s are still missed in half of the runs.** A quarter of the first 10 s goes to the interpreter, and each thread waits twelve times as long as it runs. The 16 bulks that each node always takes are then seconds of work.
+**On such cores the script's 4 s are still missed in four of seven runs,** and the gain of cheap refusals is within the noise. A quarter of the first 10 s goes to the interpreter, and each thread waits twelve times as long as it runs. The 16 bulks that each node always takes are then seconds of work.
 
 **What did not help,** one run each: six or nine compiler threads (7.2 and 6.1 s), nine without eager compiling (5.8 s), the quick compiler alone (7.3 s), and no shares at all (4.6 s).
 

@@ -8,6 +8,6 @@
 
 **The fix.** Once one of a request's reads of a group has taken 150 ms, `SharedTurns` counts that group. The count's turn keeps out every write that had failed before the request came, so the later reads say that they need none. The flag is a skippable field, and an earlier leader makes them wait as before.
 
-**Tests.** `TicketSimulationTest.theReadsOfOneRequest…` bounds 20 reads by two round trips. It was not run without the fix. `slow_node_stalls_an_mget.py` takes 4.5 s.
+**Tests.** `TicketSimulationTest.theReadsOfOneRequest…` bounds 20 reads by two round trips. It failed before. `slow_node_stalls_an_mget.py` takes 4.5 s.
 
 **The cost.** Such a request still waits for two holds in each group. Its count costs the group's writers a round trip, also where reads are slow for another reason.

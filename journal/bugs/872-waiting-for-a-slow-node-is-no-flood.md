@@ -15,6 +15,6 @@
 | fades over 0.7 s and the hold | 121 and 52. A trace showed it growing back, slowly |
 | and allows the hold once more | 0, in one run |
 
-**Tests.** `TicketSimulationTest.waitingForASlowNodeIsNoFlood`, which was not run without the fix, and `one_shared_document_gets_bulks_refused.py`.
+**Tests.** `TicketSimulationTest.waitingForASlowNodeIsNoFlood`, which failed before, and `one_shared_document_gets_bulks_refused.py`.
 
 **The cost.** Bulks may still be refused in the first seconds, before any reply has told of the hold. In a real flood beside such a node, a bulk waits for up to one more hold. Floods of writes were not timed again.

@@ -354,7 +354,11 @@ public final class Documents {
 
     /** For a request that will {@link #get} so many documents, mostly of this index. Throws OVERLOADED if such requests already wait too long. */
     public ReadWindow.Reads admitReads(String index, int documents) {
-        return reads.admit(index, documents);
+        ClusterState state = context.catalog().state();
+        boolean exists =
+                state.index(index).isPresent() || state.writeIndexOf(index).isPresent();
+        // The window keeps its names, and a client's may be of any length and number.
+        return reads.admit(exists ? index : "other indices", documents);
     }
 
     /**
