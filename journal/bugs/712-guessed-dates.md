@@ -12,6 +12,7 @@ Found by a model's independent test of the core, with `late_field_guesses_an_amb
 - A backup first asks whether some field of dates has a misfit. The restore then maps all fields after the documents, so that it is one again.
   At first it asked after the copy, which failed every backup of over ten minutes (890), and only for an ambiguous date, which another misfit can hide (891). A model's independent test found both.
 - What earlier builds found of late dates is forgotten once. New commits write those numbers with a plus sign, which 5ab525a0 reads too.
+  A reader of an empty shard finds -1, which was at first written as `+-1`, so the shard would not open. The fault check caught that in a restore.
 
 **A first fix was undone.** It read such a date as NULL, by a scoped value around every reading. A model's independent test broke that three ways. A restore compares instants, so a backup with a nested late date
 could not be restored (862), and nor could an earlier release's, which records the guess (863). And during an upgrade an update stored the guess on old replicas and NULL on new ones, for good (864).

@@ -157,6 +157,7 @@ Every page, retry and second run reads the same numbers, the same indices and th
 - 801: [Under a role's cut key, a moved alias or a new index failed the members' queries](801-role-key-fails-after-an-alias-moves.md)
 - 824: [A scroll's later pages searched for another term](824-scroll-changes-a-number.md)
 - 844: [A restored view read another index](844-restored-view-reads-another-index.md)
+- 883: [A cut key in a comment reached other statements, and a remark failed its query](883-keys-in-comments-reach-other-statements.md)
 
 ## A node that may be behind asks before it describes or denies
 
@@ -213,6 +214,9 @@ A rewrite may change the cost of a query, but not its rows, its types or its err
 - 775: [Early totals overflowed on rows that the query leaves out](775-early-totals-overflow.md)
 - 804: [A late nested field passed over documents that do not fit](804-late-nested-field-passes-over-documents.md)
 - 840: [After a restore, a value that does not fit was NULL in silence](840-always-dynamic-hides-misfits.md)
+- 821: [A rollback undid a pipelined `DISCARD ALL`](821-rollback-undoes-discard-all.md)
+- 822: [A `char(n)[]` parameter kept its padding](822-padded-array-parameter.md)
+- 884: [More uses of `random()` differ from PostgreSQL, and one `row_to_json` was newly refused](884-random-and-row-to-json.md)
 
 ## A request is honoured whole, or refused
 
@@ -332,6 +336,11 @@ Whatever a client can make large or many is charged to the memory pool.
 - 734: [A key that many suppliers share turned the join index off](734-shared-key-turns-off-the-index.md)
 - 741: [One cast to `jsonb` ended every node](741-jsonb-exponents.md)
 - 742: [About a hundred `PREPARE`s through a driver ended a node](742-prepare-through-a-driver.md)
+- 841: [The first flush of many wide indices stopped a node's queries](841-wide-indices-stop-queries.md)
+- 880: [Open portals of an `EXECUTE` ended a node](880-arguments-of-execute.md)
+- 881: [A parsed `EXECUTE` kept its statement's columns uncharged](881-parsed-execute-keeps-columns.md)
+- 900: [`_mget`s of missing indices with long names ended the node](900-mget-keeps-unknown-names.md)
+- 901: [Two dashboards that take turns drop the only join index](901-two-dashboards-drop-the-join-index.md)
 - [A wide mapping in many shards ended a node](fields-of-many-shards.md)
 - [A flood of reads of a middling document ended its leader](narrow-reads.md)
 - [Plans, explanations and errors were far larger than their statements](plans-larger-than-statements.md)
@@ -460,6 +469,8 @@ Every wait has an end, and a query keeps its cut while it waits.
 - 751: [One slow node got the other nodes' writes refused](751-slow-node-fills-the-leaders-room.md)
 - 752: [A `_count` made every write of its index wait for a slow node](752-count-orders-writes.md)
 - 753: [Writes through a slow node starved each other](753-slow-writes-starve.md)
+- 870: [One slow node stalled an `_mget` through a sound node](870-slow-node-stalls-an-mget.md)
+- 872: [One shared document got a sound node's bulks refused](872-waiting-for-a-slow-node-is-no-flood.md)
 - [`backup` waited for ever for a node that hung](backup-waits-for-ever.md)
 - [Cuts age while leads are handed back](leads-handed-back.md)
 - [`load` stopped if a node died while its index opened](load-stops-as-index-opens.md)
@@ -502,3 +513,4 @@ What is sent or stored changes only by its tags, and with a wire level.
 - 621: [A reshape of a restored index used a term again](621-a-reshape-used-a-term-again.md)
 - 622: [A stopped reshape forgot that a loss had been accepted](622-a-stopped-reshape-forgot-why.md)
 - 623: [A reshape kept an `ignore_malformed` that it was asked to drop](623-a-reshape-kept-ignore-malformed.md)
+- 759: [In a flood, the benchmark starved its own writer](759-benchmark-starves-its-writer.md)

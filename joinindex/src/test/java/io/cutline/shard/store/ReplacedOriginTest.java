@@ -62,6 +62,9 @@ class ReplacedOriginTest {
                 node.pass(1);
             }
             assertThat(ready(node)).containsExactly(successor.origin);
+            assertThat(node.answers(
+                            new JoinCheck(OneShard.spec(Expr.TRUE), successor.draw(1, 1, IndexJoin.Match.PAIRS))))
+                    .isTrue();
 
             node.pass(60);
             assertThat(node.store.joinIndices().states()).hasSize(1);

@@ -16,6 +16,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
@@ -55,6 +56,12 @@ final class Parameters {
     private static Object fitting(PgType type, Object value) {
         if (type == PgType.NAME && ((String) value).getBytes(StandardCharsets.UTF_8).length > 63) {
             throw ErrorCode.UNSUPPORTED.error("a name of more than 63 bytes is not supported: send it as text");
+        } else if (type == PgType.NAME_ARRAY) {
+            ((SqlArray) value).stream().filter(Objects::nonNull).forEach(name -> fitting(PgType.NAME, name));
+        } else if (type == PgType.BPCHAR_ARRAY
+                && ((SqlArray) value).stream().anyMatch(code -> code instanceof String text && text.endsWith(" "))) {
+            throw ErrorCode.UNSUPPORTED.error(
+                    "a padded element of a char(n)[] is not supported: send it as text[], without the blanks");
         }
         return value;
     }

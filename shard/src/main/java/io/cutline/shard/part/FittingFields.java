@@ -72,7 +72,7 @@ final class FittingFields {
     String encode(long maxSeqNo) {
         return IntStream.range(0, fitsFrom.length())
                 .mapToLong(fitsFrom::get)
-                .mapToObj(from -> from <= maxSeqNo ? (isOfEarlierBuild ? "" : "+") + from : "?")
+                .mapToObj(from -> from <= maxSeqNo ? (isOfEarlierBuild ? "" : "+") + Math.max(0, from) : "?")
                 .collect(Collectors.joining("\n"));
     }
 

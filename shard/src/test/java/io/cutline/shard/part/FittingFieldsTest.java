@@ -34,6 +34,18 @@ class FittingFieldsTest {
                 .isTrue();
     }
 
+    @Test
+    void whatAReaderOfAnEmptyShardFoundIsReadBack() {
+        long[] parsedFrom = {0};
+        ColumnDigests one = ColumnDigests.of(List.of(FIRST));
+        FittingFields fitting = FittingFields.unknown(one, 1)
+                .under(Mapping.EMPTY, new Mapping(List.of(Mapping.Field.of(FIRST))), one, parsedFrom, 0);
+        fitting.noteFitting(FIRST, -1);
+
+        assertThat(FittingFields.decode(one, parsedFrom, fitting.encode(3)).fitsAt(FIRST, 3))
+                .isTrue();
+    }
+
     /** A restore sends the documents that do not fit a field before it maps that, and says last that the index was always dynamic. */
     @Test
     void aRestoredSubFieldIsNotTakenToHaveComeWithItsValues() {

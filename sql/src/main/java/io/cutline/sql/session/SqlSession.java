@@ -511,6 +511,8 @@ final class SqlSession implements Session {
             }
             deallocate(null);
             settings.resetAll();
+            // As in PostgreSQL it commits at once, or a later error of its pipeline would bring the settings back.
+            transaction.endImplicit();
             return new CursorCommand.Close(null, "DISCARD ALL");
         }
         return TextResult.done("DISCARD " + what);

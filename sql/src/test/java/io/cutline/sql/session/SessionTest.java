@@ -199,6 +199,19 @@ class SessionTest extends OneSession {
     }
 
     @Test
+    void noRollbackOfItsPipelineUndoesDiscardAll() {
+        List<Object> atTheStart = run("SHOW TimeZone");
+        run("SET TIME ZONE 'Africa/Cairo'");
+        session.beginImplicit();
+        run("DISCARD ALL");
+        session.beginImplicit();
+        run("BEGIN");
+        run("ROLLBACK");
+
+        assertThat(run("SHOW TimeZone")).isEqualTo(atTheStart);
+    }
+
+    @Test
     void aReadOnlySessionChangesNoUser() {
         run("SET default_transaction_read_only = on");
         fails("DROP USER ann", ErrorCode.READ_ONLY_TRANSACTION);
