@@ -230,6 +230,7 @@ Every entry is listed below by subject, with the earlier or more basic ones firs
 
 ## Testing, and the code itself
 
+- [What independent tests found after 5ab525a0](tests-after-5ab525a0.md)
 - [The fault check](fault-check.md), and [earlier checks of every promise](promise-runs.md)
 - [Planting bugs without shipping them](planted-bugs.md)
 - [Attacking the protocols by reading them](protocol-review.md)

@@ -108,6 +108,7 @@ That goes for one whose client has hung up too, and for changes to the metadata.
 - 267: [A large write whose client had hung up waited for room, and undid a later one](267-abandoned-write-at-the-gate.md)
 - 269: [A leader logged writes out of the order in which they came](269-writes-logged-out-of-order.md)
 - 286: [A bulk that brought a new field forgot its client](286-bulk-with-a-new-field-forgets-its-client.md)
+- 845: [A restored index meets a condition on another version, so an acknowledged write is replaced](845-restore-meets-a-stale-condition.md)
 - [A resent change to the metadata was applied again after 4,096 others](metadata-change-applied-twice.md)
 
 ## No order of events rests on a clock
@@ -158,6 +159,7 @@ Every page, retry and second run reads the same numbers, the same indices and th
 - 824: [A scroll's later pages searched for another term](824-scroll-changes-a-number.md)
 - 844: [A restored view read another index](844-restored-view-reads-another-index.md)
 - 883: [A cut key in a comment reached other statements, and a remark failed its query](883-keys-in-comments-reach-other-statements.md)
+- 882: [Under a role's cut key, a transaction still gets 40001 for a moved alias or a new index (the rest of 801)](882-role-key-fails-a-transaction.md)
 
 ## A node that may be behind asks before it describes or denies
 
@@ -217,6 +219,7 @@ A rewrite may change the cost of a query, but not its rows, its types or its err
 - 821: [A rollback undid a pipelined `DISCARD ALL`](821-rollback-undoes-discard-all.md)
 - 822: [A `char(n)[]` parameter kept its padding](822-padded-array-parameter.md)
 - 884: [More uses of `random()` differ from PostgreSQL, and one `row_to_json` was newly refused](884-random-and-row-to-json.md)
+- 825: [`set_config` and an application's own settings read otherwise than in PostgreSQL](825-own-settings.md)
 
 ## A request is honoured whole, or refused
 
@@ -471,6 +474,9 @@ Every wait has an end, and a query keeps its cut while it waits.
 - 753: [Writes through a slow node starved each other](753-slow-writes-starve.md)
 - 870: [One slow node stalled an `_mget` through a sound node](870-slow-node-stalls-an-mget.md)
 - 872: [One shared document got a sound node's bulks refused](872-waiting-for-a-slow-node-is-no-flood.md)
+- 871: [Beside one slow node, a write with a new field through a sound node takes up to 12.6 s](871-new-field-waits-for-a-slow-node.md)
+- 873: [A node with a round trip of over 2 s never finds a group's leader](873-slow-node-finds-no-leader.md)
+- 874: [Large documents through a slow node rob each other of their kept room, and get 503](874-wide-documents-take-each-others-room.md)
 - [`backup` waited for ever for a node that hung](backup-waits-for-ever.md)
 - [Cuts age while leads are handed back](leads-handed-back.md)
 - [`load` stopped if a node died while its index opened](load-stops-as-index-opens.md)
