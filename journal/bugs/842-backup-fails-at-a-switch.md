@@ -6,6 +6,7 @@ Found by a model's independent test of the operator's tools, with `backup_fails_
 
 **The cause.** It asked for tombstones by name, and failed before the step that notices a moved name and begins again.
 
-**The fix.** When any step fails, the indices are described again. If a name has moved, the backup begins again.
+**The fix.** When the node refuses a step, the indices are described again. If a name has moved, the backup begins again.
+At first that followed any failure, so a hung node was waited for twice, which `backup_waits_for_a_hung_node_for_ever.py` caught.
 
 **Left, by reading.** A switch and its revert between two descriptions go unnoticed, and the tombstones may then be the other index's.

@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.postgresql.util.PSQLState;
 
 /** Copies indices at one cut, with the definitions that go with that cut. */
 final class BackupAttempt {
@@ -54,10 +55,10 @@ final class BackupAttempt {
     Manifest copy() throws IOException, SQLException {
         try {
             return copyAll();
-        } catch (NamesChanged e) {
-            throw e;
-        } catch (RuntimeException | SQLException e) {
-            if (hasANameMoved()) {
+        } catch (RestClient.Failure | SQLException e) {
+            // A node that has hung would only be waited for again.
+            boolean hasAnswered = !(e instanceof SQLException sql && PSQLState.isConnectionError(sql.getSQLState()));
+            if (hasAnswered && hasANameMoved()) {
                 throw new NamesChanged();
             }
             throw e;
