@@ -344,6 +344,7 @@ Whatever a client can make large or many is charged to the memory pool.
 - 881: [A parsed `EXECUTE` kept its statement's columns uncharged](881-parsed-execute-keeps-columns.md)
 - 900: [`_mget`s of missing indices with long names ended the node](900-mget-keeps-unknown-names.md)
 - 901: [Two dashboards that take turns drop the only join index](901-two-dashboards-drop-the-join-index.md)
+- 902: [On busy cores, half-sent requests hold up whole ones](902-half-sent-requests-hold-up-whole-ones.md)
 - [A wide mapping in many shards ended a node](fields-of-many-shards.md)
 - [A flood of reads of a middling document ended its leader](narrow-reads.md)
 - [Plans, explanations and errors were far larger than their statements](plans-larger-than-statements.md)

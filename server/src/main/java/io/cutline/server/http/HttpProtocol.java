@@ -20,6 +20,7 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
 import java.util.List;
 import java.util.Map;
@@ -70,6 +71,13 @@ public final class HttpProtocol implements Protocol {
     @Override
     public boolean waitsForRequest() {
         return true;
+    }
+
+    @Override
+    public boolean awaitsAnswer(Object message) {
+        return message instanceof LastHttpContent
+                || (message instanceof HttpRequest head
+                        && (head.decoderResult().isFailure() || HttpUtil.is100ContinueExpected(head)));
     }
 
     @Override

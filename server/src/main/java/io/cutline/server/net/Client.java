@@ -34,6 +34,9 @@ public final class Client {
     private static final Duration MAX_WRITE_STALL = Duration.ofMinutes(10);
     private static final Duration ASK_SENDER_EVERY = Duration.ofMillis(200);
 
+    /** So much of a body is read ahead even if memory is short, to tell a client that has stalled from one that waits for a thread. */
+    private static final long PEEK_BYTES = 1024;
+
     private final SocketChannel channel;
     private final String address;
     private final ChannelWriter channelWriter;
@@ -63,6 +66,11 @@ public final class Client {
     private Duration waited = Duration.ZERO;
 
     private Presence presence = Presence.SERVED;
+
+    /** Its place in the lobby, from a request's first part until it has a thread or waits for one. */
+    private Optional<Lobby.Guest> sending = Optional.empty();
+
+    private long bytesBehindFirst;
 
     /** Whether the connection's thread has ended. Used on the event loop only. */
     private boolean finished;
@@ -280,13 +288,16 @@ public final class Client {
         if (protocol.waitsForRequest()) {
             presence = Presence.RESTING;
         } else {
-            lobby.enter(this::serve);
+            lobby.enter(this::serve, false);
         }
         return left;
     }
 
     private void serve(Duration waitedForThread) {
-        waited = waitedForThread;
+        synchronized (this) {
+            waited = waitedForThread;
+            sending = Optional.empty();
+        }
         try {
             new ClientPresence(() -> nextPoll().thenApply(_ -> channel.isActive()), () -> !channel.isActive())
                     .run(() -> protocol.serve(this));
@@ -312,16 +323,30 @@ public final class Client {
     }
 
     private synchronized void post(Object message) {
+        put(message);
+        wakeIfDue();
+    }
+
+    private synchronized void put(Object message) {
         filledNanos = inbox.isEmpty() ? BootClock.nanoTime() : filledNanos;
         inbox.add(message);
-        wakeIfDue();
+        if (sending.isPresent() && waitsAfter(message)) {
+            lobby.hasSent(sending.get());
+            sending = Optional.empty();
+        }
     }
 
     private synchronized void wakeIfDue() {
         if (presence == Presence.RESTING && !inbox.isEmpty()) {
             presence = Presence.SERVED;
-            lobby.enter(this::serve);
+            boolean isSending = inbox.stream().noneMatch(this::waitsAfter);
+            sending = Optional.of(lobby.enter(this::serve, isSending)).filter(_ -> isSending);
         }
+    }
+
+    /** Whether nothing more need come before the connection has a thread. */
+    private boolean waitsAfter(Object message) {
+        return message == END || message == LEAVE || !channel.config().isAutoRead() || protocol.awaitsAnswer(message);
     }
 
     private void end() {
@@ -419,10 +444,14 @@ public final class Client {
             ReferenceCountUtil.release(message);
             return;
         }
-        if (!charge(Inboxes.weight(message))) {
+        long weight = Inboxes.weight(message);
+        bytesBehindFirst = inbox.isEmpty() ? 0 : bytesBehindFirst + weight;
+        boolean mayHaveStalled =
+                (presence == Presence.RESTING || sending.isPresent()) && bytesBehindFirst <= PEEK_BYTES;
+        if (!charge(weight) && !mayHaveStalled) {
             channel.config().setAutoRead(false);
         }
-        post(message);
+        put(message);
     }
 
     private synchronized void note(Unfinished unfinished) {
@@ -443,6 +472,12 @@ public final class Client {
             reading = nextPoll();
             enqueue(message);
             dropExcess(inboxes);
+        }
+
+        /** Only now is it known whether a request came whole. */
+        @Override
+        public void channelReadComplete(ChannelHandlerContext context) {
+            wakeIfDue();
         }
 
         @Override

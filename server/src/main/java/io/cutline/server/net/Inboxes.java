@@ -6,16 +6,18 @@ import io.netty.buffer.ByteBufHolder;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.LastHttpContent;
-import java.util.Collections;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * Bounds what many connections have read and their threads have yet to take, for each and in total. Thread-safe.
+ * Bounds what many connections have read and their threads have yet to take, for each and in total.
  *
  * <p>Connections read ahead only while the total is low. After that each reads only when it has nothing, and should even that be
  * too much, the fullest are dropped.
+ *
+ * <p>Thread-safe, if calls for one client hold that client's lock. It has no lock of its own, for which an event loop would queue with
+ * thousands of connections' threads, each of which must first get a core.
  */
 public final class Inboxes {
     private static final int READ_AHEAD_BYTES = 256 << 10;
@@ -25,7 +27,7 @@ public final class Inboxes {
     private final ChildPool budget;
 
     /** Only those that hold something. */
-    private final Map<Client, Long> held = new HashMap<>();
+    private final Map<Client, Long> held = new ConcurrentHashMap<>();
 
     Inboxes(ChildPool budget) {
         this.budget = budget;
@@ -58,7 +60,7 @@ public final class Inboxes {
     }
 
     /** Adds to what a client holds, or takes from it, and says whether it may read more. */
-    synchronized boolean charge(Client client, long bytes) {
+    boolean charge(Client client, long bytes) {
         long now = held.getOrDefault(client, 0L) + bytes;
         budget.record(bytes);
         if (now == 0) {
@@ -70,17 +72,16 @@ public final class Inboxes {
     }
 
     /** Takes away all that a client holds, and says how much that was. */
-    synchronized long forget(Client client) {
+    long forget(Client client) {
         long bytes = held.getOrDefault(client, 0L);
         charge(client, -bytes);
         return bytes;
     }
 
     /** The client to drop, while the total is over the limit. */
-    synchronized Optional<Client> excess() {
+    Optional<Client> excess() {
         return budget.usedBytes() <= budget.limitBytes()
                 ? Optional.empty()
-                : Optional.of(Collections.max(held.entrySet(), Map.Entry.comparingByValue())
-                        .getKey());
+                : held.entrySet().stream().max(Map.Entry.comparingByValue()).map(Map.Entry::getKey);
     }
 }

@@ -1,10 +1,12 @@
 package io.cutline.server.net;
 
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
 import java.util.Queue;
+import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -12,13 +14,15 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /**
- * Where the connections to one port wait for a thread, in the order of their coming. Thread-safe.
+ * Where the connections to one port wait for a thread, in the order of their coming. Those that are still sending their requests come
+ * last, since each would keep a thread to itself for as long as its client liked. Thread-safe.
  *
  * <p>A thread is started for each. But a client that gets no answer opens more connections, and a busy node starts threads far more
  * slowly than that. So a thread that is free takes whoever has waited longest, and those who have had to wait share their threads.
  *
  * <p>While writes queue here for want of CPU, hardly any more are started. They would only move the queue from here, where it is in
  * order and can be refused, into the system's scheduler, where it starves the few threads that save the writes.
+ * The same goes for those who are still sending, whose threads would starve the loops that read.
  */
 final class Lobby {
     private static final Duration PROMPT = Duration.ofMillis(100);
@@ -32,9 +36,21 @@ final class Lobby {
     /** A thread starts far sooner where a core is idle. */
     private static final Duration SLOW_START = Duration.ofMillis(1);
 
-    private record Guest(Consumer<Duration> work, long sinceNanos) {}
+    /** A connection's place. */
+    static final class Guest {
+        private final Consumer<Duration> work;
+        private final long sinceNanos;
 
-    private final Queue<Guest> guests = new LinkedBlockingQueue<>();
+        private Guest(Consumer<Duration> work, long sinceNanos) {
+            this.work = work;
+            this.sinceNanos = sinceNanos;
+        }
+    }
+
+    /** Guarded by this, as is the next. */
+    private final Queue<Guest> ready = new ArrayDeque<>();
+
+    private final SequencedSet<Guest> sending = new LinkedHashSet<>();
     private final Executor starters;
     private final ThreadFactory threads;
     private final LongSupplier nanoTime;
@@ -51,20 +67,48 @@ final class Lobby {
     }
 
     /** Never blocks. The work may keep its thread for as long as it likes, and is told how long it waited for it. */
-    void enter(Consumer<Duration> work) {
-        guests.add(new Guest(work, nanoTime.getAsLong()));
+    Guest enter(Consumer<Duration> work, boolean isSending) {
+        Guest guest = new Guest(work, nanoTime.getAsLong());
+        synchronized (this) {
+            (isSending ? sending : ready).add(guest);
+        }
+        starters.execute(this::startIfDue);
+        return guest;
+    }
+
+    /** Its client now waits for the node. */
+    void hasSent(Guest guest) {
+        synchronized (this) {
+            if (!sending.remove(guest)) {
+                return;
+            }
+            ready.add(guest);
+        }
         starters.execute(this::startIfDue);
     }
 
+    private synchronized Guest firstReady() {
+        return ready.peek();
+    }
+
+    private synchronized Guest poll() {
+        return ready.isEmpty() && !sending.isEmpty() ? sending.removeFirst() : ready.poll();
+    }
+
+    private synchronized int size() {
+        return ready.size() + sending.size();
+    }
+
     private boolean startIfDue() {
-        Guest first = guests.peek();
-        if (first == null) {
+        if (size() == 0) {
             return false;
         }
+        Guest first = firstReady();
         long now = nanoTime.getAsLong();
         // Refusing writes keeps the wait shorter than this, unless the threads are all taken by something else.
-        boolean moves = now - first.sinceNanos() < 2 * PATIENCE.toNanos();
-        if (now - writesQueueUntilNanos < 0 && now - nextStartNanos < 0 && moves) {
+        boolean mayWait =
+                first == null || (now - writesQueueUntilNanos < 0 && now - first.sinceNanos < 2 * PATIENCE.toNanos());
+        if (mayWait && now - nextStartNanos < 0) {
             if (!looksAgain.getAndSet(true)) {
                 CompletableFuture.delayedExecutor(PROMPT.toNanos(), TimeUnit.NANOSECONDS, starters)
                         .execute(this::lookAgain);
@@ -81,28 +125,28 @@ final class Lobby {
 
     private void lookAgain() {
         looksAgain.set(false);
-        int lacking = guests.size();
+        int lacking = size();
         while (lacking > 0 && startIfDue()) {
             lacking--;
         }
     }
 
     private void serveGuests() {
-        for (Guest guest = guests.poll(); guest != null; guest = guests.poll()) {
-            guest.work().accept(Duration.ofNanos(nanoTime.getAsLong() - guest.sinceNanos()));
+        for (Guest guest = poll(); guest != null; guest = poll()) {
+            guest.work.accept(Duration.ofNanos(nanoTime.getAsLong() - guest.sinceNanos));
         }
     }
 
     /** A connection that got its thread promptly keeps it, so that a flood of new ones does not hold up those that were there before. */
     boolean wantsThreadOf(Duration waited) {
-        return waited.compareTo(PROMPT) > 0 && !guests.isEmpty();
+        return waited.compareTo(PROMPT) > 0 && size() > 0;
     }
 
     /** Whether a write that has waited so long is refused. */
     boolean sheds(Duration waited) {
-        if (waited.compareTo(PROMPT) > 0 && guests.size() >= CROWD / 8) {
+        if (waited.compareTo(PROMPT) > 0 && size() >= CROWD / 8) {
             writesQueueUntilNanos = nanoTime.getAsLong() + PATIENCE.toNanos();
         }
-        return waited.compareTo(PATIENCE) > 0 && guests.size() >= CROWD;
+        return waited.compareTo(PATIENCE) > 0 && size() >= CROWD;
     }
 }

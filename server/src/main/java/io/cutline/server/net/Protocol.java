@@ -20,6 +20,11 @@ public interface Protocol {
         return false;
     }
 
+    /** Whether a client that has sent this message may send no more until it is answered. */
+    default boolean awaitsAnswer(Object message) {
+        return true;
+    }
+
     /** Talks to one client, on that client's own thread. The connection is closed when this returns, unless it {@link Client#makesWay}. */
     void serve(Client client);
 }

@@ -78,6 +78,44 @@ class LobbyTest {
     }
 
     @Test
+    void requestsThatAreHalfSentHoldUpNoWholeOne() throws IOException {
+        List<Socket> halfSent = connectAndSend(10, "POST /read HTTP/1.1\r\nContent-Length: 2\r\n\r\n{");
+        Socket whole = connect(1, "/read").getFirst();
+        startThreadAfter(Duration.ofSeconds(1));
+        assertThat(status(whole)).isEqualTo(200);
+
+        for (Socket socket : halfSent) {
+            socket.getOutputStream().write('}');
+        }
+        for (Socket socket : halfSent) {
+            assertThat(status(socket)).isEqualTo(200);
+        }
+    }
+
+    @Test
+    void aClientThatWaitsToBeAskedForItsBodyIsNotLeftBehind() throws IOException {
+        connectAndSend(3, "POST /read HTTP/1.1\r\nContent-Length: 2\r\n\r\n{");
+        Socket polite = connectAndSend(1, "POST /read HTTP/1.1\r\nContent-Length: 2\r\nExpect: 100-continue\r\n\r\n")
+                .getFirst();
+        startThreadAfter(Duration.ofSeconds(1));
+        assertThat(new String(polite.getInputStream().readNBytes(12), StandardCharsets.US_ASCII))
+                .isEqualTo("HTTP/1.1 100");
+    }
+
+    @Test
+    void aRequestThatHasComeWholeAtLastPassesThoseThatHaveNot() {
+        List<String> served = new ArrayList<>();
+        Lobby lobby = new Lobby(Runnable::run, work -> new Thread(() -> unstarted.add(work)), nanos::get);
+        lobby.enter(_ -> served.add("stalled"), true);
+        Lobby.Guest slow = lobby.enter(_ -> served.add("slow"), true);
+        lobby.enter(_ -> served.add("quick"), false);
+        lobby.hasSent(slow);
+        await().atMost(PATIENCE).until(() -> !unstarted.isEmpty());
+        unstarted.remove().run();
+        assertThat(served).containsExactly("quick", "slow", "stalled");
+    }
+
+    @Test
     void overdueWritesAreRefusedWhileACrowdWaitsButNothingElseIs() throws IOException {
         List<Socket> overdue = connect(20, "/write");
         Socket reader = connect(1, "/read").getFirst();
@@ -134,6 +172,19 @@ class LobbyTest {
         assertThat(starts).hasValue(2 * Lobby.CROWD);
     }
 
+    @Test
+    void whereStartsAreSlowThoseWhoAreStillSendingGetFewThreads() {
+        AtomicInteger starts = new AtomicInteger();
+        Lobby lobby = lobbyWhereAStartTakes(Duration.ofMillis(20), starts);
+        List<Lobby.Guest> guests = new ArrayList<>();
+        for (int i = 0; i < Lobby.CROWD; i++) {
+            guests.add(lobby.enter(_ -> {}, true));
+        }
+        assertThat(starts).hasValue(1);
+        lobby.hasSent(guests.getLast());
+        assertThat(starts).hasValueGreaterThan(1);
+    }
+
     /** Its threads serve nobody. */
     private Lobby lobbyWhereAStartTakes(Duration time, AtomicInteger starts) {
         return new Lobby(
@@ -148,7 +199,7 @@ class LobbyTest {
 
     private static void enterCrowd(Lobby lobby) {
         for (int i = 0; i < Lobby.CROWD; i++) {
-            lobby.enter(_ -> {});
+            lobby.enter(_ -> {}, false);
         }
     }
 
@@ -168,8 +219,12 @@ class LobbyTest {
         }
     }
 
-    /** Returns once they all wait in the lobby. */
     private List<Socket> connect(int count, String path) throws IOException {
+        return connectAndSend(count, request(path));
+    }
+
+    /** Returns once they all wait in the lobby. */
+    private List<Socket> connectAndSend(int count, String text) throws IOException {
         int expected = unstarted.size() + count;
         List<Socket> made = new ArrayList<>();
         for (int i = 0; i < count; i++) {
@@ -177,7 +232,7 @@ class LobbyTest {
             sockets.add(socket);
             made.add(socket);
             socket.setSoTimeout((int) PATIENCE.toMillis());
-            send(socket, path);
+            socket.getOutputStream().write(text.getBytes(StandardCharsets.US_ASCII));
         }
         await().atMost(PATIENCE).until(() -> unstarted.size() == expected);
         return made;
@@ -190,8 +245,11 @@ class LobbyTest {
     }
 
     private static void send(Socket socket, String path) throws IOException {
-        String request = "POST %s HTTP/1.1\r\nContent-Length: 2\r\n\r\n{}".formatted(path);
-        socket.getOutputStream().write(request.getBytes(StandardCharsets.US_ASCII));
+        socket.getOutputStream().write(request(path).getBytes(StandardCharsets.US_ASCII));
+    }
+
+    private static String request(String path) {
+        return "POST %s HTTP/1.1\r\nContent-Length: 2\r\n\r\n{}".formatted(path);
     }
 
     /** Reads a whole reply. */
