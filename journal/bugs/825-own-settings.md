@@ -1,4 +1,4 @@
-# `set_config` and an application's own settings read otherwise than in PostgreSQL (825, open)
+# `set_config` and an application's own settings read otherwise than in PostgreSQL (825)
 
 Found by a model's independent test. This is its report.
 
@@ -18,4 +18,16 @@ Found by a model's independent test. This is its report.
 - **Runs:** 2 of 2. The control spells each otherwise, and says ok. 09c368c4 has four of the five.
 - **Fix.** Refuse with 0A000 a statement that both changes a setting and reads it. Keep the names of own settings, with `''`, once they have been set.
 
-**Since then** the last three rows are fixed: a session keeps the names of its own settings, and an integer stands for its value (`SettingsTest`). The first two are open.
+**Since then** the last three rows are fixed: a session keeps the names of its own settings, and an integer stands for its value (`SettingsTest`).
+
+**The first two get 0A000.** To give PostgreSQL's answer, the columns after a `set_config` would have to be planned again for each row, since a plan holds its zone and the engine may compute a column anywhere.
+
+| a statement that sets | is refused if it also |
+| --- | --- |
+| any setting | reads it in a later column or clause, or may give several rows and reads it anywhere. That includes `%`, by its threshold |
+| `TimeZone` | has an expression that depends on the zone |
+| `search_path` | calls a function that reads the path |
+
+Drivers' idioms were right, and stay: `SELECT current_setting('jit'), set_config('jit', 'off', false)`, a new value that is made from the old one, and `set_config(…) FROM pg_settings`.
+
+**Tests.** `SessionTest.aStatementThatWouldReadWhatItHasSetIsRefused`, and two lines of `sessions.txt` for what stays. **Cost.** None at run time.

@@ -87,6 +87,15 @@ SELECT count(DISTINCT r), min(n) FROM (SELECT random() r, count(*) n FROM sales)
 SELECT count(DISTINCT r) FROM (SELECT rank() OVER (PARTITION BY g ORDER BY random()) r FROM (SELECT id % 1 g FROM sales) s) t
 SELECT count(DISTINCT r) FROM (SELECT sum(random()) OVER (PARTITION BY country) r FROM sales GROUP BY country) t
 SELECT bool_and(k = n) FROM (SELECT k, rank() OVER (ORDER BY r) n FROM (SELECT random() r, rank() OVER (ORDER BY random()) k FROM sales) s) t
+SELECT bool_and(k = n) FROM (SELECT k, rank() OVER (ORDER BY r) n FROM (SELECT rank() OVER (ORDER BY random()) k, random() r FROM generate_series(1, 200)) s) t
+unsupported SELECT rank() OVER (ORDER BY random()), random(), random() FROM sales
+unsupported SELECT random() * 2, rank() OVER (ORDER BY random()) FROM sales
+unsupported SELECT lag(random()) OVER (ORDER BY random()) FROM sales
+SELECT bool_and(k = n) FROM (SELECT k, rank() OVER (ORDER BY r) n FROM (SELECT rank() OVER w k, random() + 1 r FROM generate_series(1, 200) WINDOW w AS (ORDER BY random() + 1)) s) t
+SELECT bool_and(k = n) FROM (SELECT k, count(*) OVER (PARTITION BY b) n FROM (SELECT count(*) OVER (PARTITION BY floor(random() * 9)) k, floor(random() * 9) b FROM generate_series(1, 200) ORDER BY floor(random() * 9)) s) t
+SELECT grouping(floor(random() * 2)), floor(random() * 2) FROM generate_series(1, 200) GROUP BY ROLLUP (floor(random() * 2)) ORDER BY 1, 2
+SELECT percentile_cont(random()) WITHIN GROUP (ORDER BY id) >= 0 FROM sales
+SELECT count(DISTINCT p) FROM (SELECT percentile_cont(random()) WITHIN GROUP (ORDER BY n) p FROM generate_series(1, 2) n, generate_series(1, 20) g GROUP BY g) t
 SELECT count(DISTINCT r) FROM (SELECT random() r FROM sales, (SELECT id AS other FROM sales) o) t
 SELECT count(*) FROM (SELECT floor(random() * 2) IN (SELECT 0) AS b FROM sales a, sales b GROUP BY 1) t
 SELECT n, random() < 1 FROM (SELECT id AS n FROM sales ORDER BY id DESC) s LIMIT 3

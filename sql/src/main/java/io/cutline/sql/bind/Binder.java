@@ -107,6 +107,7 @@ public final class Binder {
 
     private static Bound bind(Binder binder) {
         Output output = binder.finish(new QueryBinder(binder).query(binder.outermost, Scope.OUTERMOST, Reader.CLIENT));
+        binder.effects.requireNoReadAfterChange();
         Node rows = output.rows();
         List<Column> columns = IntStream.range(0, output.names().size())
                 .mapToObj(i ->
@@ -262,6 +263,17 @@ public final class Binder {
 
     /** The value that a setting has when the statement runs. */
     Expr setting(String name) {
+        effects.noteRead(name.startsWith(Bound.OR_NULL) ? name.substring(Bound.OR_NULL.length()) : name);
+        return parameterFor(name);
+    }
+
+    /** As {@link #setting}, for a table of them. PostgreSQL reads that once, so the changes of earlier rows do not show. */
+    Expr listedSetting(String name) {
+        Effect.requireUnchanged(name, effects.effects());
+        return parameterFor(name);
+    }
+
+    private Expr parameterFor(String name) {
         if (!settings.contains(name)) {
             settings.add(name);
         }

@@ -82,6 +82,7 @@ final class CallBinder {
         } else if (scope.aggregates() == null) {
             throw ErrorCode.UNSUPPORTED.error("set-returning functions are not allowed in ", scope.clause());
         }
+        binder.effects().noteSet();
         return scope.aggregates().sets().add(operands.withNow(value));
     }
 
@@ -304,7 +305,10 @@ final class CallBinder {
         Function<Typing.Aggregate, Expr> result = function -> call.over() == null
                 ? measure(function, call.distinct(), filter, namedBefore)
                 : new WindowBinder(binder, scope, terms).aggregate(call, function, filter);
-        var ordered = new OrderedAggregates(typing, terms, result);
+        Function<Term, Expr> perGroup = term -> scope.aggregates() == null
+                ? terms.apply(term)
+                : scope.aggregates().outsideAggregate(() -> terms.apply(term));
+        var ordered = new OrderedAggregates(typing, terms, perGroup, result);
         if (gathersJson(call)
                 && !call.withinGroup()
                 && (call.over() == null || call.order().isEmpty())) {

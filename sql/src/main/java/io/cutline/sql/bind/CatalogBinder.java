@@ -157,7 +157,7 @@ final class CatalogBinder {
                 table.rows(),
                 row -> IntStream.range(0, columns.size())
                         .<Expr>mapToObj(i -> row.get(i) instanceof BaseTables.SettingValue(String name)
-                                ? binder.setting(name)
+                                ? binder.listedSetting(name)
                                 : new Expr.Literal(columns.get(i).type(), row.get(i)))
                         .toList());
         return new Output(

@@ -1,5 +1,6 @@
 package io.cutline.sql.bind;
 
+import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Type;
 import java.util.ArrayList;
@@ -20,6 +21,18 @@ public sealed interface Effect {
 
     /** {@code set_config}. The plan gives the value. */
     record Configure(int column, String name, boolean local) implements Effect {}
+
+    /** Refuses a statement that would read a setting after changing it. Its plan has the value from before. */
+    static void requireUnchanged(String setting, List<Effect> effects) {
+        if (effects.stream()
+                .anyMatch(effect ->
+                        effect instanceof Configure change && change.name().equalsIgnoreCase(setting))) {
+            throw ErrorCode.UNSUPPORTED.error(
+                    "set_config of \"",
+                    setting,
+                    "\" in a statement that also goes by it is not supported: use two statements");
+        }
+    }
 
     /** The plan's columns, as the client gets them. */
     static List<Column> typed(List<Column> columns, List<Effect> effects) {

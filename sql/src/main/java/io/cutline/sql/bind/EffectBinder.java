@@ -8,13 +8,17 @@ import io.cutline.plan.algebra.Lists;
 import io.cutline.sql.parse.Query;
 import io.cutline.sql.parse.Term;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** Binds one statement's calls that have an {@link Effect}. */
 final class EffectBinder {
     private final Query outermost;
     private final List<Effect> effects = new ArrayList<>();
+    private final Set<String> settingsRead = new LinkedHashSet<>();
+    private boolean hasSets;
 
     EffectBinder(Query outermost) {
         this.outermost = outermost;
@@ -22,6 +26,28 @@ final class EffectBinder {
 
     List<Effect> effects() {
         return effects.stream().distinct().toList();
+    }
+
+    /** Notes a reading of a setting that is made again for each row. */
+    void noteRead(String setting) {
+        Effect.requireUnchanged(setting, effects);
+        settingsRead.add(setting);
+    }
+
+    /** Once all is bound. A reading that is written before a change still comes after that of an earlier row. */
+    void requireNoReadAfterChange() {
+        boolean givesOneRow = outermost.with().isEmpty()
+                && outermost.body() instanceof Query.Select select
+                && select.from().isEmpty()
+                && !hasSets;
+        if (!givesOneRow) {
+            settingsRead.forEach(setting -> Effect.requireUnchanged(setting, effects));
+        }
+    }
+
+    /** Notes a call of a function that gives a set. */
+    void noteSet() {
+        hasSets = true;
     }
 
     /** The argument that the plan must compute, or empty if the function has no effect. */

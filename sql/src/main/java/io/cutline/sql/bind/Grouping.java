@@ -145,6 +145,16 @@ final class Grouping {
         }
     }
 
+    /** For an argument of the open aggregate that is computed once for a group. */
+    Expr outsideAggregate(Supplier<Expr> binding) {
+        openAggregates--;
+        try {
+            return binding.get();
+        } finally {
+            openAggregates++;
+        }
+    }
+
     boolean isInAggregate() {
         return openAggregates > 0;
     }

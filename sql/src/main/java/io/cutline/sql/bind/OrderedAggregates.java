@@ -22,12 +22,21 @@ final class OrderedAggregates {
 
     private final Typing typing;
     private final Function<Term, Expr> terms;
+    private final Function<Term, Expr> perGroup;
     private final Function<Typing.Aggregate, Expr> result;
 
-    /** @param result gives the value of an aggregate, over the call's group or frame */
-    OrderedAggregates(Typing typing, Function<Term, Expr> terms, Function<Typing.Aggregate, Expr> result) {
+    /**
+     * @param perGroup binds what is computed once for a group, and not for each of its rows
+     * @param result gives the value of an aggregate, over the call's group or frame
+     */
+    OrderedAggregates(
+            Typing typing,
+            Function<Term, Expr> terms,
+            Function<Term, Expr> perGroup,
+            Function<Typing.Aggregate, Expr> result) {
         this.typing = typing;
         this.terms = terms;
+        this.perGroup = perGroup;
         this.result = result;
     }
 
@@ -109,7 +118,7 @@ final class OrderedAggregates {
         }
         List<Expr> args = new ArrayList<>(List.of(
                 result.apply(gathering(List.of(value), List.of(new SortKey(0, key.descending(), false))))));
-        for (Expr fraction : Lists.map(call.args(), terms)) {
+        for (Expr fraction : Lists.map(call.args(), perGroup)) {
             args.add(fraction.type() == Type.UNKNOWN ? typing.coerce(fraction, Type.DOUBLE) : fraction);
         }
         return typing.function(call.name(), args);

@@ -12,9 +12,12 @@ import io.cutline.plan.algebra.Ordering;
 import io.cutline.plan.algebra.Projection;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
@@ -30,6 +33,8 @@ final class RandomCalls {
     private final Names names;
     private final Map<Long, Ref> variables = new LinkedHashMap<>();
     private final List<Written> written = new ArrayList<>();
+    private final List<Written> keysWithoutColumn = new ArrayList<>();
+    private final Set<Long> ofWindowKeys = new HashSet<>();
     private boolean areKeys;
 
     RandomCalls(Binder binder, Names names) {
@@ -45,32 +50,57 @@ final class RandomCalls {
         return variables.isEmpty();
     }
 
-    /** Binds an item of the select list. Its calls are its own, however it is spelled. */
+    /** Binds an item of the select list. Its calls are its own, unless it is the first to be spelled like a key of an earlier item's window. */
     Expr column(Supplier<Expr> binding) {
-        long first = binder.randomsSoFar();
-        Expr value = binding.get();
-        if (binder.randomsSoFar() > first) {
-            written.add(new Written(value, Exprs.remap(value, _ -> 0), first, binder.randomsSoFar() - first));
-        }
-        return value;
+        List<Written> unmatched = List.copyOf(keysWithoutColumn);
+        Written own = bind(binding);
+        Optional<Written> key = spelledLike(own, binding, unmatched);
+        key.ifPresent(keysWithoutColumn::remove);
+        return key.orElse(own).value();
     }
 
     /** Binds a key by which rows are ordered or grouped. As in PostgreSQL, one that is spelled like a column or an earlier key is that. */
     Expr key(Supplier<Expr> binding) {
-        int earlier = written.size();
-        long first = binder.randomsSoFar();
-        Expr value = column(binding);
-        long count = binder.randomsSoFar() - first;
-        Expr outline = count == 0 ? value : written.getLast().outline();
-        for (int i = 0; i < earlier; i++) {
-            Written other = written.get(i);
-            if (other.count() == count
-                    && other.outline().equals(outline)
-                    && binder.countingRandomsFrom(other.first(), binding).equals(other.value())) {
-                return other.value();
-            }
+        List<Written> earlier = List.copyOf(written);
+        Written own = bind(binding);
+        Optional<Written> same = spelledLike(own, binding, earlier);
+        if (same.isEmpty() && own.count() > 0) {
+            keysWithoutColumn.add(own);
         }
-        return value;
+        return same.orElse(own).value();
+    }
+
+    /** As {@link #key}, for a window. */
+    Expr windowKey(Supplier<Expr> binding) {
+        Expr key = key(binding);
+        ofWindowKeys.addAll(readBy(List.of(key)));
+        return key;
+    }
+
+    /** Of what is computed after the windows' keys. PostgreSQL takes any part of it that is spelled like one for that key. */
+    void requireNoneBesideWindowKeys(List<Expr> values) {
+        if (!ofWindowKeys.isEmpty() && !ofWindowKeys.containsAll(readBy(values))) {
+            throw ErrorCode.UNSUPPORTED.error("random() both in and outside the keys of a window is not supported");
+        }
+    }
+
+    private Written bind(Supplier<Expr> binding) {
+        long first = binder.randomsSoFar();
+        Expr value = binding.get();
+        long count = binder.randomsSoFar() - first;
+        Written own = new Written(value, count == 0 ? value : Exprs.remap(value, _ -> 0), first, count);
+        if (count > 0) {
+            written.add(own);
+        }
+        return own;
+    }
+
+    private Optional<Written> spelledLike(Written own, Supplier<Expr> binding, List<Written> others) {
+        return others.stream()
+                .filter(other -> other.count() == own.count()
+                        && other.outline().equals(own.outline())
+                        && binder.countingRandomsFrom(other.first(), binding).equals(other.value()))
+                .findFirst();
     }
 
     /** Gives the rows of FROM the variables that the keys of GROUP BY read. */

@@ -77,6 +77,9 @@ final class SelectBinder {
         }
         grouping.requireRowValues(List.of(having), ErrorCode.WINDOWING_ERROR, "HAVING");
         values.forEach(grouping.sets()::requireUnconditional);
+        grouping.randoms()
+                .requireNoneBesideWindowKeys(
+                        Lists.concat(values, grouping.windows().inputs()));
 
         List<Expr> written = List.copyOf(values);
         Node rows = grouping.groupBy(

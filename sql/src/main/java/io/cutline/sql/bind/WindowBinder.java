@@ -154,7 +154,7 @@ final class WindowBinder {
     }
 
     private Expr key(Term term) {
-        return scope.aggregates().randoms().key(() -> typing.resolved(terms.apply(term)));
+        return scope.aggregates().randoms().windowKey(() -> typing.resolved(terms.apply(term)));
     }
 
     private WindowCall.Bound bound(Frame.Unit unit, Query.Bound bound, List<SortKey> order) {

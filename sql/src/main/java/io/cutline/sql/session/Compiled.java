@@ -108,6 +108,13 @@ record Compiled(
         if (read.mode() == Statement.Mode.EXPLAIN_ANALYZE && !bound.effects().isEmpty()) {
             throw ErrorCode.UNSUPPORTED.error("EXPLAIN ANALYZE of pg_cancel_backend or set_config is not supported");
         }
+        boolean readsPath = tokens.stream().anyMatch(token -> token.isIn(READERS_OF_THE_PATH));
+        if (readsPath) {
+            Effect.requireUnchanged(Setting.SEARCH_PATH.spelling, bound.effects());
+        }
+        if (bound.usesZone()) {
+            Effect.requireUnchanged(Setting.TIME_ZONE.spelling, bound.effects());
+        }
         Plan plan;
         try {
             plan = LogicalPlanner.plan(bound.rows());
@@ -134,7 +141,7 @@ record Compiled(
                 bound.views(),
                 bound.usesZone(),
                 letters,
-                bound.hasBareIndex() || tokens.stream().anyMatch(token -> token.isIn(READERS_OF_THE_PATH)),
+                bound.hasBareIndex() || readsPath,
                 bound.readsCatalog(),
                 Set.copyOf(found),
                 read.mode() == Statement.Mode.RUN ? bound.effects() : List.of(),

@@ -39,6 +39,22 @@ class SessionTest extends OneSession {
     }
 
     @Test
+    void aStatementThatWouldReadWhatItHasSetIsRefused() {
+        run("SET app.note = 'before'");
+        Stream.of(
+                        "set_config('app.note', 'b', false), current_setting('APP.note')",
+                        "set_config('app.note', 'b', true), (SELECT current_setting('app.note', true))",
+                        "current_setting('app.note'), set_config('app.note', status, false) FROM orders",
+                        "set_config('app.note', current_setting('app.note') || generate_series(1, 2), false)",
+                        "set_config('jit', 'on', false), (SELECT setting FROM pg_settings WHERE name = 'jit')",
+                        "set_config('timezone', 'UTC', false), now()::date",
+                        "set_config('search_path', '', false), current_schema",
+                        "set_config('pg_trgm.similarity_threshold', '0.9', false), 'word' % 'words'")
+                .forEach(rest -> fails("SELECT " + rest, ErrorCode.UNSUPPORTED));
+        assertThat(run("SHOW app.note")).contains("before");
+    }
+
+    @Test
     void withOnlyTheCatalogOnThePathAnIndexNeedsItsSchema() {
         run(QUERY);
         run("SET search_path = pg_catalog");
