@@ -1,19 +1,30 @@
-# A restored index meets a condition on another version, so an acknowledged write is replaced (845, open)
+# A restored index met a condition on another version, so an acknowledged write was replaced (845)
 
-Found by a model's independent test. This is its report.
+**Found by** a model's independent test, with `restore_meets_a_stale_condition.py`.
 
-- **Script:** `restore_meets_a_stale_condition.py`, and the same with `snapshot`.
-- **Kind:** a lost update, with status 200.
-- **It takes** a restore under the old name, and a client that holds an `if_seq_no` from before it, as a queue of retries or an open form does. The numbers must coincide, which is likely only in small shards, or for a hot document.
-- **Promise:** W4 (no condition on a lost version is met, and no two writers win from one version). `accept-data-loss` and a reshape both raise the term for this reason. The manual says only that a backup does not keep sequence numbers. One may hold that a restored index is another index, but a document's condition cannot name a uuid, and nothing warns of this.
+**How it showed.** A client read a balance of 100, at number 0 of term 1. Another wrote 150, and the first one's conditional write got 409. After `backup`, a deletion and `restore`, the 150 had number 0 of term 1, so the same write got 200 and replaced it.
+A snapshot's restore did the same with a version from after the snapshot. That breaks W4.
 
-**What happens.** A client reads a balance of 100, at number 0 of term 1. Another writes 150, and the first one's conditional write gets 409. After `backup`, a deletion and `restore`, the 150 has number 0 of term 1. The same write now gets 200, and replaces it.
-With `snapshot`, the client has read a version from after the snapshot, at number 1 of term 2. After the restore another client's write gets number 1 of term 2, and the stale condition is met. The original had been restarted once, which gave it term 2.
+**The cause.** A condition names a number and a term, and no index. Only a reshape and `accept-data-loss` began a later epoch, whose terms lie above all earlier ones. Every other index began in epoch 0.
 
-**Cause, read.** A restored index is made in epoch 0 (`Restore.plan`, `Adoptions.begin`, and a plain creation for a backup), so its terms begin again at 1, or at 2 after `Seed.START`. `withRowsOfEpoch` only notes the epoch for a later loss.
+**The fix.** `FirstEpochs` chooses the epoch of every new index.
 
-**Runs:** 2 of 2, and 2 of 2 with `snapshot`. The control, with a reshape in place of the restore, gets 409 and says ok.
+| the index | begins | from level |
+| --- | --- | --- |
+| restored from a snapshot or a backup, or adopted, under any name | as a reshape's does: above its source, above every index that the cluster has or has deleted, and by the clock, which also gets past another cluster's | 9 |
+| made under the name of a deleted one | above every deleted one. The metadata keeps a hash of each name, and after 1,000 takes every name for one of them | 10 |
+| made after `accept-metadata-loss` | in that loss's era, since the metadata may have forgotten an index of its name | 9 |
 
-**Suggested fix.** From level 9 on, begin a restored or adopted index in an epoch above its source's `lastEpoch`, which a backup would have to record. Best is one above that of any index that has had the name.
+The second is applied with the log's entry, so it holds against a deletion between the plan and the entry. Restored rows keep their terms, so a condition on the very version that came back is still met.
 
-**Where else, by reading.** `adopt --accept-data-loss` under the old name gives lost versions' numbers again in the same way.
+| option | why not |
+| --- | --- |
+| An epoch of its own for every index | It would also cover an alias that moves. But each creation would take a second election, and a first write would not have `_primary_term` 1, as clients of OpenSearch see it |
+| Only the clock, with nothing remembered | An index can be made, deleted and made again within a second |
+| Record the epoch in a backup | It says nothing of the epochs that came after the backup |
+
+**Tests.** `FirstEpochsTest`, and `ReshapeTest.anIndexThatTakesAnothersPlace…` with the clock set back.
+
+**The cost.** Such an index takes a second election, to skip to its first term. On three nodes of a busy machine, `PUT` under a deleted name took 1.6 to 2.0 s, and 0.5 to 0.9 s under a new one, five times each in turn. Writes cost nothing more.
+
+**Left.** Two indices that were made apart both have term 1. So a condition that was read from one can be met by the other's rows, if an alias moves between them or one is restored under the other's name. Until `finish-upgrade`, a deleted name is not remembered.

@@ -4,6 +4,7 @@ import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Maps;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.wire.Added;
+import io.cutline.core.wire.Since;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -27,6 +28,7 @@ import java.util.stream.Stream;
  * @param deleted the last indices whose deletion began, oldest first. They tell a node that was away what was not merely forgotten
  * @param fencing the {@link #fences}, unless there are none
  * @param past empty in a state that only earlier builds have changed
+ * @param deletedNames empty until an index is deleted at wire level 10
  */
 public record ClusterState(
         long version,
@@ -43,7 +45,8 @@ public record ClusterState(
         @Added(tag = 8) List<IndexTemplate> templates,
         @Added(tag = 20) Map<String, Repository> repositories,
         @Added(tag = 30) List<NamedCut> namedCuts,
-        @Added(tag = 31) Map<String, SavedView> views) {
+        @Added(tag = 31) Map<String, SavedView> views,
+        @Since(10) @Added(tag = 40) Optional<DeletedNames> deletedNames) {
     public static final ClusterState EMPTY = new ClusterState(0, Map.of(), Map.of());
     private static final int DELETIONS_REMEMBERED = 500;
 
@@ -78,7 +81,8 @@ public record ClusterState(
                 List.of(),
                 Map.of(),
                 List.of(),
-                Map.of());
+                Map.of(),
+                Optional.empty());
     }
 
     /** A state that no group replicates. */
@@ -400,6 +404,19 @@ public record ClusterState(
             next.deletions = changed;
             next.deleted = last;
         });
+    }
+
+    public ClusterState withDeletedName(IndexInfo index) {
+        return with(next -> next.deletedNames =
+                Optional.of(deletedNames.orElse(DeletedNames.NONE).with(index)));
+    }
+
+    /** The least epoch in which a new index of this name has no term that a deleted one had. */
+    public int firstEpochFor(String name) {
+        return deletedNames
+                .filter(names -> names.mayInclude(name))
+                .map(names -> names.lastEpoch() + 1)
+                .orElse(0);
     }
 
     /**

@@ -18,7 +18,8 @@ import org.apache.lucene.util.StringHelper;
  * An index.
  *
  * @param uuid new each time that the name is created
- * @param epoch rises when an operator accepts a loss of writes, after which sequence numbers may be used again
+ * @param epoch rises when an operator accepts a loss of writes, after which sequence numbers may be used again. An index that takes
+ *     the place of another begins above that one's
  * @param open false until every group has elected a leader. Only an open index takes writes
  * @param aliases its other names
  * @param aliasedIn the version of the metadata in which one of those last changed, here or on another index
@@ -175,6 +176,11 @@ public record IndexInfo(
     public IndexInfo inEpoch(int later) {
         return new IndexInfo(
                 name, uuid, later, open, settings, mapping, groups, aliases, aliasedIn, false, restoring, tenure);
+    }
+
+    /** For one that is about to be created. */
+    public IndexInfo notBeforeEpoch(int least) {
+        return least <= epoch ? this : inEpoch(least).with(restoring, tenure.map(known -> known.reaching(least)));
     }
 
     public IndexInfo withAliases(Map<String, AliasWrites> changed, long version) {

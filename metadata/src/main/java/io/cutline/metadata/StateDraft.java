@@ -22,6 +22,7 @@ final class StateDraft {
     Map<String, Repository> repositories;
     List<NamedCut> namedCuts;
     Map<String, SavedView> views;
+    Optional<DeletedNames> deletedNames;
 
     StateDraft(ClusterState state) {
         version = state.version();
@@ -39,6 +40,7 @@ final class StateDraft {
         repositories = state.repositories();
         namedCuts = state.namedCuts();
         views = state.views();
+        deletedNames = state.deletedNames();
     }
 
     ClusterState toState() {
@@ -57,6 +59,7 @@ final class StateDraft {
                 templates,
                 repositories,
                 namedCuts,
-                views);
+                views,
+                deletedNames);
     }
 }

@@ -2,6 +2,7 @@ package io.cutline.snapshot;
 
 import com.google.common.collect.Iterables;
 import io.cutline.cluster.meta.Command;
+import io.cutline.cluster.meta.FirstEpochs;
 import io.cutline.cluster.meta.IndexRules;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.wire.WireLevel;
@@ -110,7 +111,7 @@ public final class Adoptions {
     private Command create(IndexInfo unplaced, ClusterState state) {
         IndexInfo index = unplaced.withGroups(parts.node().admin().place(state, unplaced.settings()));
         IndexRules.checkRoomForGroups(state, index);
-        return new Command.CreateIndex(index);
+        return new Command.CreateIndex(FirstEpochs.plan(index, state));
     }
 
     /** As {@link Restore#await}. */

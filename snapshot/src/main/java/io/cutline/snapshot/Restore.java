@@ -2,6 +2,7 @@ package io.cutline.snapshot;
 
 import com.google.common.collect.Maps;
 import io.cutline.cluster.meta.Command;
+import io.cutline.cluster.meta.FirstEpochs;
 import io.cutline.cluster.meta.IndexRules;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
@@ -152,7 +153,7 @@ public final class Restore {
                     .withRowsOfEpoch(source.lastEpoch())
                     .restoredFrom(source.restoring());
             ClusterState without = plan.state;
-            plan.add(new Command.CreateIndex(index));
+            plan.add(new Command.CreateIndex(FirstEpochs.plan(index, without)));
             IndexRules.checkRoomForGroups(without, index);
             indices.add(index);
         });

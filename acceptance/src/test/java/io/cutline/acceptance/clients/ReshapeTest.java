@@ -36,7 +36,7 @@ class ReshapeTest {
         cluster = LocalCluster.ofNodes(3)
                 .heap("768m")
                 .property("cutline.snapshot_root", snapshots.toString())
-                .property("tests.knob", "reshapes.heeds_clock=0")
+                .property("tests.knob", "epochs.heeds_clock=0")
                 .start();
         rest = cluster.rest(0);
     }
@@ -363,6 +363,33 @@ class ReshapeTest {
 
         assertThat(termOf("saved")).isGreaterThan(before);
         rest.delete("/saved").require();
+    }
+
+    @Test
+    void anIndexThatTakesAnothersPlaceUsesNoneOfItsTerms() {
+        String snapshot = "/_snapshot/places/one";
+        rest.put("/_snapshot/places", "{\"type\": \"fs\", \"settings\": {\"location\": \"places\"}}")
+                .require();
+        rest.put("/place", "{}").require();
+        JsonNode stale = rest.put("/place/_doc/1", "{}").require();
+        rest.put(snapshot + "?wait_for_completion=true", "{\"indices\": \"place\"}")
+                .require();
+
+        rest.delete("/place").require();
+        rest.put("/place", "{}").require();
+        rest.put("/place/_doc/1", "{}").require();
+        String conditional = "/place/_doc/1?if_seq_no=%s&if_primary_term=%s"
+                .formatted(stale.get("_seq_no"), stale.get("_primary_term"));
+        assertThat(rest.put(conditional, "{}").status()).isEqualTo(409);
+        long remade = termOf("place");
+        assertThat(remade).isGreaterThan(stale.get("_primary_term").asLong());
+
+        rest.delete("/place").require();
+        rest.post(snapshot + "/_restore?wait_for_completion=true", "{}").require();
+        // That very version is back.
+        rest.put(conditional, "{}").require();
+        assertThat(termOf("place")).isGreaterThan(remade);
+        rest.delete("/place").require();
     }
 
     /** With the clock set back, each takes 1,000 to 1,999 epochs. Gives the new index's uuid. */

@@ -1,6 +1,7 @@
 package io.cutline.cluster.admin;
 
 import io.cutline.cluster.meta.Command;
+import io.cutline.cluster.meta.FirstEpochs;
 import io.cutline.cluster.meta.IndexRules;
 import io.cutline.cluster.meta.MetadataClient;
 import io.cutline.cluster.placement.InitialPlacement;
@@ -89,7 +90,7 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
             if (state.index(name).isEmpty()) {
                 IndexRules.checkRoomForGroups(state, index);
             }
-            long version = change(new Command.CreateIndex(index));
+            long version = change(new Command.CreateIndex(FirstEpochs.plan(index, state)));
             if (!aliases.isEmpty()) {
                 metadata.spreadToLeased(version).get();
             }

@@ -110,7 +110,7 @@ public sealed interface Command {
             if (state.index(index.name()).isPresent()) {
                 throw ErrorCode.INDEX_EXISTS.error("index [", index.name(), "] already exists");
             }
-            ClusterState next = state.withIndex(index);
+            ClusterState next = state.withIndex(index.notBeforeEpoch(state.firstEpochFor(index.name())));
             IndexRules.checkName(index.name());
             IndexRules.checkFields(index.mapping());
             IndexRules.checkRoom(next, index);
@@ -124,10 +124,17 @@ public sealed interface Command {
      * Begins a deletion, unless one is under way.
      *
      * @param meant the only index that it may delete. Empty below wire level 8
+     * @param notesName false below wire level 10, whose states cannot hold it
      */
     @Tag(5)
     record DeleteIndex(
-            String index, @Since(8) @Added(tag = 0) Optional<UUID> meant) implements Command {
+            String index,
+            @Since(8) @Added(tag = 0) Optional<UUID> meant,
+            @Since(10) @Added(tag = 1) boolean notesName) implements Command {
+        public DeleteIndex(String index, Optional<UUID> meant) {
+            this(index, meant, WireLevel.allows(10));
+        }
+
         public DeleteIndex(String index) {
             this(index, Optional.empty());
         }
@@ -138,13 +145,16 @@ public sealed interface Command {
                 state.requireNoOtherIndex(index, meant);
             }
             state.index(index).ifPresent(doomed -> NamedCut.requireNoneOf(doomed, state));
-            return state.deletions().containsKey(index)
-                    ? state
-                    : Aliases.noteChanged(
-                            ReshapeChange.withoutFollower(state, state.requireIndex(index))
-                                    .withoutIndex(index)
-                                    .withDeletion(index, Deletion.of(state.requireIndex(index))),
-                            state.requireIndex(index).aliases().keySet());
+            if (state.deletions().containsKey(index)) {
+                return state;
+            }
+            IndexInfo doomed = state.requireIndex(index);
+            ClusterState next = ReshapeChange.withoutFollower(state, doomed)
+                    .withoutIndex(index)
+                    .withDeletion(index, Deletion.of(doomed));
+            return Aliases.noteChanged(
+                    notesName ? next.withDeletedName(doomed) : next,
+                    doomed.aliases().keySet());
         }
     }
 

@@ -1,7 +1,9 @@
 package io.cutline.cluster.meta;
 
 import io.cutline.core.wire.Added;
+import io.cutline.core.wire.Since;
 import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.DeletedNames;
 import io.cutline.metadata.Deletion;
 import io.cutline.metadata.Fences;
 import io.cutline.metadata.GroupChange;
@@ -34,6 +36,7 @@ import java.util.stream.IntStream;
  * @param roles likewise
  * @param fences likewise
  * @param history without its reigns, which are many and seldom change
+ * @param deletedNames empty unless they have changed
  */
 record StateDelta(
         long version,
@@ -55,7 +58,8 @@ record StateDelta(
         @Added(tag = 20) Optional<Map<String, Repository>> repositories,
         @Added(tag = 30) Optional<List<NamedCut>> namedCuts,
         @Added(tag = 31) List<SavedView> views,
-        @Added(tag = 32) List<String> goneViews) {
+        @Added(tag = 32) List<String> goneViews,
+        @Since(10) @Added(tag = 40) Optional<DeletedNames> deletedNames) {
 
     static StateDelta between(ClusterState from, ClusterState to) {
         List<IndexInfo> indices = new ArrayList<>();
@@ -87,7 +91,8 @@ record StateDelta(
                 Optional.of(to.repositories()).filter(all -> !all.equals(from.repositories())),
                 Optional.of(to.namedCuts()).filter(all -> !all.equals(from.namedCuts())),
                 changed(from.views(), to.views()),
-                gone(from.views(), to.views()));
+                gone(from.views(), to.views()),
+                to.deletedNames().filter(_ -> !to.deletedNames().equals(from.deletedNames())));
     }
 
     private static List<GroupChange> changes(IndexInfo from, IndexInfo to) {
@@ -135,6 +140,7 @@ record StateDelta(
                 templates.orElse(from.templates()),
                 repositories.orElse(from.repositories()),
                 namedCuts.orElse(from.namedCuts()),
-                newViews);
+                newViews,
+                deletedNames.or(from::deletedNames));
     }
 }

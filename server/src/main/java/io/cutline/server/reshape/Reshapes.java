@@ -3,14 +3,13 @@ package io.cutline.server.reshape;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.cutline.cluster.ClusterNode;
 import io.cutline.cluster.meta.Command;
-import io.cutline.cluster.meta.Era;
+import io.cutline.cluster.meta.FirstEpochs;
 import io.cutline.cluster.meta.IndexRules;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.access.Caller;
 import io.cutline.core.access.Right;
 import io.cutline.core.data.Mapping;
-import io.cutline.core.knob.Knob;
 import io.cutline.core.wire.WireLevel;
 import io.cutline.cut.Cuts;
 import io.cutline.metadata.ClusterState;
@@ -21,9 +20,7 @@ import io.cutline.metadata.Reshape;
 import io.cutline.metadata.ReshapeChange;
 import io.cutline.metadata.SavedViews;
 import io.cutline.sql.session.SqlService;
-import java.security.SecureRandom;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -37,9 +34,6 @@ import org.slf4j.LoggerFactory;
 public final class Reshapes implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Reshapes.class);
     private static final Duration LOOK_EVERY = Duration.ofMillis(100);
-
-    /** At 0 the wall clock counts as set back, which must change no answer. */
-    private static final Knob HEEDS_CLOCK = new Knob("reshapes.heeds_clock", 1, 0);
 
     private final ClusterNode node;
     private final Cuts cuts;
@@ -112,7 +106,7 @@ public final class Reshapes implements AutoCloseable {
         IndexInfo follower = new IndexInfo(
                 holder.name(),
                 UUID.randomUUID(),
-                unusedEpoch(state),
+                FirstEpochs.unused(state),
                 false,
                 settings,
                 mapping,
@@ -128,17 +122,6 @@ public final class Reshapes implements AutoCloseable {
         new Command.ChangeReshape(begin).applyTo(state);
         IndexRules.checkRoomForGroups(state, follower);
         return begin;
-    }
-
-    /** Above every epoch whose terms a row of the cluster may have. The clock also gets past those of indices that are gone. */
-    private static int unusedEpoch(ClusterState state) {
-        int last = state.indices().values().stream()
-                .mapToInt(IndexInfo::lastEpoch)
-                .max()
-                .orElseThrow();
-        return new Era(last)
-                .next(HEEDS_CLOCK.value() == 0 ? Instant.EPOCH : Instant.now(), new SecureRandom())
-                .number();
     }
 
     /** Gives a state that shows it. */

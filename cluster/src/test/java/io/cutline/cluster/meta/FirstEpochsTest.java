@@ -1,0 +1,107 @@
+package io.cutline.cluster.meta;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutline.core.data.Mapping;
+import io.cutline.core.wire.Codec;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.DeletedNames;
+import io.cutline.metadata.GroupInfo;
+import io.cutline.metadata.IndexInfo;
+import io.cutline.metadata.IndexSettings;
+import io.cutline.metadata.Restoring;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+/** An index that takes another's place must use none of its terms. */
+class FirstEpochsTest {
+    private static final List<String> HOSTS = List.of("a");
+    private static final Restoring SNAPSHOT = new Restoring("r", "s", new UUID(0, 1), "sum", Optional.empty());
+
+    private ClusterState state = ClusterState.EMPTY;
+    private long made;
+
+    @Test
+    void onlyANameThatWasDeletedBeginsInALaterEpoch() {
+        assertThat(create(index("t")).epoch()).isZero();
+        delete("t");
+        assertThat(create(index("other")).epoch()).isZero();
+        assertThat(create(index("t")).epoch()).isEqualTo(1);
+        apply(new Command.AcceptLoss("t", List.of(), List.of()));
+        delete("t");
+        assertThat(create(index("t")).epoch()).isEqualTo(3);
+    }
+
+    @Test
+    void soDoesOneThatWasMadeAndDeletedSinceThePlan() {
+        var late = new Command.CreateIndex(FirstEpochs.plan(index("t"), state));
+        create(index("t"));
+        delete("t");
+        apply(late);
+        assertThat(state.requireIndex("t").epoch()).isEqualTo(1);
+    }
+
+    @Test
+    void noNameIsForgottenHoweverManyAreDeleted() {
+        for (int i = 0; i < DeletedNames.MOST + 2; i++) {
+            create(index("t" + i));
+            delete("t" + i);
+        }
+        assertThat(state.deletedNames().orElseThrow().hashes()).hasSize(DeletedNames.MOST);
+        assertThat(create(index("t0")).epoch()).isPositive();
+        assertThat(create(index("t" + (DeletedNames.MOST + 1))).epoch()).isPositive();
+    }
+
+    /** Its source's epoch is far ahead of the clock. */
+    @Test
+    void aRestoredIndexFollowsItsSourceAndEveryOtherUnderAnyName() {
+        int source = 2_000_000_000;
+        IndexInfo first = create(index("one").withRowsOfEpoch(source).restoredFrom(SNAPSHOT));
+        assertThat(first.epoch()).isGreaterThan(source);
+        apply(new Command.AcceptLoss("one", List.of(), List.of()));
+        int last = state.requireIndex("one").epoch();
+        assertThat(last).isGreaterThan(first.epoch());
+        delete("one");
+        assertThat(create(index("two").restoredFrom(SNAPSHOT)).epoch()).isGreaterThan(last);
+    }
+
+    @Test
+    void aNewIndexFollowsThoseThatALossOfMetadataHasForgotten() {
+        state = state.withVersion(new Era(7).start() + 1);
+        assertThat(create(index("t")).epoch()).isEqualTo(7);
+    }
+
+    /** A voter that replays it must agree with one of an earlier build. */
+    @Test
+    void anEarlierLevelsDeletionNotesNothing() {
+        create(index("t"));
+        apply(new Command.DeleteIndex("t", Optional.empty(), false));
+        assertThat(state.deletedNames()).isEmpty();
+    }
+
+    private IndexInfo index(String name) {
+        GroupInfo group = GroupInfo.unstarted(new UUID(1, ++made), 0, 1, HOSTS);
+        return new IndexInfo(name, new UUID(2, made), 0, false, IndexSettings.DEFAULT, Mapping.EMPTY, List.of(group));
+    }
+
+    private IndexInfo create(IndexInfo index) {
+        apply(new Command.CreateIndex(FirstEpochs.plan(index, state)));
+        return state.requireIndex(index.name());
+    }
+
+    private void delete(String name) {
+        UUID uuid = state.requireIndex(name).uuid();
+        apply(new Command.DeleteIndex(name));
+        apply(new Command.FinishDeletion(uuid));
+    }
+
+    /** By way of the delta, as a node that is no voter learns it. */
+    private void apply(Command command) {
+        ClusterState next = command.applyTo(state);
+        Codec<StateDelta> codec = Codec.of(StateDelta.class);
+        state = codec.decode(codec.encode(StateDelta.between(state, next))).applyTo(state);
+        assertThat(state).isEqualTo(next);
+    }
+}
