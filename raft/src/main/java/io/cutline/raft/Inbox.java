@@ -59,7 +59,7 @@ final class Inbox {
             }
             appendedNanos = System.nanoTime();
             return new Calls.AppendReply.Answered(
-                    synced(run.get().server().appendEntriesAsync(request)).toByteArray(),
+                    synced(RatisThreads.append(run.get().server(), request)).toByteArray(),
                     run.get().appliedIndex());
         });
     }

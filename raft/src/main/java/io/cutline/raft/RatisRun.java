@@ -99,6 +99,7 @@ final class RatisRun implements AutoCloseable {
                     "cannot start the Raft replica in " + wiring.folder().root(), e);
         }
         RatisThreads.awaitWriterAtClose(division);
+        RatisThreads.spareWakes(division);
     }
 
     private static List<String> namesIn(LogEntryProto entry) {

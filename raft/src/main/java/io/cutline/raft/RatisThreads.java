@@ -5,27 +5,56 @@ import static io.cutline.raft.RatisInternals.field;
 import static io.cutline.raft.RatisInternals.method;
 import static io.cutline.raft.RatisInternals.reflect;
 
+import java.io.IOException;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
-import java.util.List;
-import java.util.concurrent.AbstractExecutorService;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLog;
 
-/** How Ratis's two threads that use the disk end. It waits too long for the one that applies, and too little for the one that writes. */
+/** How Ratis's two threads that use the disk wake and end. It waits too long for the one that applies, and too little for the one that writes. */
 final class RatisThreads {
     private static final Method STATE =
             method(reflect(() -> Class.forName("org.apache.ratis.server.impl.RaftServerImpl")), "getState");
     private static final Method UPDATER = method(STATE.getReturnType(), "getStateMachineUpdater");
     private static final Field STOP_INDEX = field(UPDATER.getReturnType(), "stopIndex");
     private static final Method WAKE = method(UPDATER.getReturnType(), "notifyUpdater");
+    private static final Field SIGNAL = field(UPDATER.getReturnType(), "awaitForSignal");
+    private static final Field SERVER_EXECUTOR = field(STATE.getDeclaringClass(), "serverExecutor");
     private static final Field WORKER = field(SegmentedRaftLog.class, "fileLogWorker");
     private static final Field EXECUTOR = field(WORKER.getType(), "workerThreadExecutor");
 
+    /** The thread that applies is signalled of all that it waits for, and would still look ten times a second. */
+    private static final Duration LOOK_UNASKED_EVERY = Duration.ofSeconds(2);
+
+    private static final ScopedValue<Boolean> IN_APPEND = ScopedValue.newInstance();
+
     private RatisThreads() {}
+
+    /** Leaves out the wakes that do no work. */
+    static void spareWakes(RaftServer.Division division) {
+        reflect(() -> {
+            Object updater = call(UPDATER, call(STATE, division));
+            SIGNAL.set(updater, new Signal(LOOK_UNASKED_EVERY));
+            // In case a signal went to the one that was replaced.
+            call(WAKE, updater);
+            String writerName = WORKER.get(division.getRaftLog()).toString();
+            SERVER_EXECUTOR.set(division, new InPlace((ExecutorService) SERVER_EXECUTOR.get(division), writerName));
+            return division;
+        });
+    }
+
+    /** Passes an append to Ratis. One without entries is answered on this thread, and any other on the log's writer. */
+    static CompletableFuture<AppendEntriesReplyProto> append(RaftServer server, AppendEntriesRequestProto request)
+            throws IOException {
+        return ScopedValue.where(IN_APPEND, true).call(() -> server.appendEntriesAsync(request));
+    }
 
     /**
      * A close reads the log up to the commit index first, and spins for ever if a read fails. This ends that thread after the entry
@@ -50,13 +79,31 @@ final class RatisThreads {
         });
     }
 
+    /** Ratis would wake a thread of its pool only to raise the commit index and make the reply to an append. */
+    private static final class InPlace extends ForwardingExecutor {
+        private final String writerName;
+
+        InPlace(ExecutorService executor, String writerName) {
+            super(executor);
+            this.writerName = writerName;
+        }
+
+        @Override
+        public void execute(Runnable task) {
+            if (IN_APPEND.isBound() || Thread.currentThread().getName().equals(writerName)) {
+                task.run();
+            } else {
+                executor.execute(task);
+            }
+        }
+    }
+
     /** The writer's executor, but with no limit on the wait for its end. */
-    private static final class Awaited extends AbstractExecutorService {
-        private final ExecutorService executor;
+    private static final class Awaited extends ForwardingExecutor {
         private final String threadName;
 
         Awaited(ExecutorService executor, String threadName) {
-            this.executor = executor;
+            super(executor);
             this.threadName = threadName;
         }
 
@@ -67,31 +114,6 @@ final class RatisThreads {
                 executor.close();
             }
             return true;
-        }
-
-        @Override
-        public void execute(Runnable task) {
-            executor.execute(task);
-        }
-
-        @Override
-        public void shutdown() {
-            executor.shutdown();
-        }
-
-        @Override
-        public List<Runnable> shutdownNow() {
-            return executor.shutdownNow();
-        }
-
-        @Override
-        public boolean isShutdown() {
-            return executor.isShutdown();
-        }
-
-        @Override
-        public boolean isTerminated() {
-            return executor.isTerminated();
         }
     }
 }

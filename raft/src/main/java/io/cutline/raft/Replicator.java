@@ -1,5 +1,6 @@
 package io.cutline.raft;
 
+import com.google.common.collect.Comparators;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.raft.recovery.Machine;
@@ -51,11 +52,14 @@ final class Replicator extends LogAppenderBase {
     private final ReplicationLimit replicationLimit;
     private final Collection<Replicator> siblings;
     private final ApplyBacklog backlog = new ApplyBacklog();
+    private final Signal signal = new Signal(Duration.ZERO);
     private final String node;
     private final long term;
     private volatile long contactNanos = System.nanoTime();
     private volatile boolean recovering;
     private volatile boolean outranked;
+    /** Whether it will look at the commit index in time without a signal. */
+    private volatile boolean lingering;
     /** Whether a call to the follower has failed or been turned away. */
     private boolean letDown;
 
@@ -154,8 +158,19 @@ final class Replicator extends LogAppenderBase {
         }
     }
 
+    /** Ratis calls this for each new entry, and again for its commit. */
+    @Override
+    public void notifyLogAppender() {
+        if (!lingering || follower.getNextIndex() < getRaftLog().getNextIndex()) {
+            signal.signal();
+        }
+    }
+
     private void step() throws IOException, InterruptedException {
         long next = Math.min(follower.getNextIndex(), getRaftLog().getNextIndex());
+        long lingerMillis = millisUntil(commitLinger());
+        // Before the commit index is read.
+        lingering = toldCommit < next - 1 && lingerMillis > 0;
         // A learner gets only what is committed, so it never has a better log than the voters.
         long end = feedsLearner() ? getRaftLog().getLastCommittedIndex() + 1 : replicationLimit.end();
         boolean behind = backlog.isFull(toldCommit, this::isOnlyFollowerInTouch);
@@ -164,7 +179,7 @@ final class Replicator extends LogAppenderBase {
                 : next < end ? 0 : millisUntilHeartbeat();
         if (waitMillis > 0) {
             long millis = behind ? waitMillis : Math.min(waitMillis, millisUntilNextLook(next));
-            getEventAwaitForSignal().await(millis, TimeUnit.MILLISECONDS);
+            signal.await(lingering ? Math.min(millis, lingerMillis) : millis, TimeUnit.MILLISECONDS);
             return;
         }
         Optional<TermIndex> previous = before(next);
@@ -193,11 +208,16 @@ final class Replicator extends LogAppenderBase {
 
     private long millisUntilHeartbeat() {
         boolean stateUpdate = getRaftLog().getLastCommittedIndex() > toldCommit;
-        long heartbeat = wiring.settings().heartbeat().toMillis();
-        long pause = stateUpdate
-                ? Math.min(heartbeat, wiring.timings().get().commitLinger().toMillis())
-                : heartbeat;
-        return pause - follower.getLastRpcSendTime().elapsedTimeMs();
+        return millisUntil(stateUpdate ? commitLinger() : wiring.settings().heartbeat());
+    }
+
+    private Duration commitLinger() {
+        return Comparators.min(
+                wiring.settings().heartbeat(), wiring.timings().get().commitLinger());
+    }
+
+    private long millisUntil(Duration afterLastCall) {
+        return afterLastCall.toMillis() - follower.getLastRpcSendTime().elapsedTimeMs();
     }
 
     private Optional<TermIndex> before(long index) {
