@@ -77,7 +77,7 @@ public final class CallingRaft implements RaftHost {
         termChecks = new TermChecks(
                 health.transport(),
                 node,
-                health::timings,
+                health::askOtherVotersAfter,
                 (group, _) ->
                         members.containsKey(group) ? OptionalLong.of(disks.get(group).term) : OptionalLong.empty());
         node.serve(

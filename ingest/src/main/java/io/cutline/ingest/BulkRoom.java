@@ -1,6 +1,7 @@
 package io.cutline.ingest;
 
 import io.cutline.cluster.write.Documents;
+import io.cutline.cluster.write.Portion;
 import io.cutline.core.CutlineException;
 import java.util.HashMap;
 import java.util.Map;
@@ -22,6 +23,7 @@ public final class BulkRoom {
 
     private final Documents documents;
     private final Map<String, Integer> bytesByIndex = new HashMap<>();
+    private final Map<String, Integer> writesByIndex = new HashMap<>();
     private final Map<String, CutlineException> refusals = new HashMap<>();
 
     /** The index behind each name that the bulk uses. */
@@ -30,13 +32,18 @@ public final class BulkRoom {
     private int allBytes;
     private int allWrites;
 
+    /** Of all its indices. 0 until it is first asked for. */
+    private int allGroups;
+
     BulkRoom(Documents documents) {
         this.documents = documents;
     }
 
     /** Counts one write. */
     public void count(String name, int bytes) {
-        bytesByIndex.merge(indexByName.computeIfAbsent(name, documents::likelyTarget), bytes, Integer::sum);
+        String index = indexByName.computeIfAbsent(name, documents::likelyTarget);
+        bytesByIndex.merge(index, bytes, Integer::sum);
+        writesByIndex.merge(index, 1, Integer::sum);
         allBytes += bytes;
         allWrites++;
     }
@@ -88,8 +95,17 @@ public final class BulkRoom {
         }
     }
 
-    double shareOf(String name) {
-        return shareOfIndex(indexByName.get(name));
+    /** Once all items are counted. */
+    Portion portionOf(String name) {
+        if (allGroups == 0) {
+            allGroups = writesByIndex.keySet().stream().mapToInt(this::groupsOf).sum();
+        }
+        String index = indexByName.get(name);
+        return new Portion(shareOfIndex(index), Math.max(0, allGroups - groupsOf(index)));
+    }
+
+    private int groupsOf(String index) {
+        return documents.mostGroupsFor(index, writesByIndex.get(index));
     }
 
     private double shareOfIndex(String index) {

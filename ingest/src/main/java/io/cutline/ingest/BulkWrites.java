@@ -4,6 +4,7 @@ import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterators;
 import com.google.common.hash.BloomFilter;
 import com.google.common.hash.Funnels;
+import io.cutline.cluster.write.Portion;
 import io.cutline.core.CutlineException;
 import io.cutline.core.access.Right;
 import io.cutline.metadata.IndexInfo;
@@ -200,8 +201,8 @@ public final class BulkWrites {
                                 .filter(place -> !unsent.containsKey(place))
                                 .mapToObj(writes::get)
                                 .toList();
-                double share = room.shareOf(name);
-                var pending = new PendingWrites(resolved, sent, (to, some) -> documents.write(to, some, share));
+                Portion portion = room.portionOf(name);
+                var pending = new PendingWrites(resolved, sent, (to, some) -> documents.write(to, some, portion));
                 if (hasPutOff && putOff.isPresent()) {
                     targets.coverSearchForFields(request, sent);
                     results = pending.sendWhatNeedNotWait(putOff.get().get());

@@ -1,6 +1,7 @@
 package io.cutline.ingest;
 
 import io.cutline.cluster.write.Documents;
+import io.cutline.cluster.write.Portion;
 import io.cutline.metadata.Admin;
 import io.cutline.metadata.IndexInfo;
 import io.cutline.metadata.MetadataView;
@@ -13,9 +14,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** Takes clients' writes by the names that they give. Thread-safe. Its calls block, so they suit a request's own thread. */
 public final class Ingest {
-    /** As {@link Documents#write(IndexInfo, List, double)}. */
+    /** As {@link Documents#write(IndexInfo, List, Portion)}. */
     public interface Sender {
-        CompletableFuture<List<WriteResult>> write(IndexInfo index, List<Write> writes, double share);
+        CompletableFuture<List<WriteResult>> write(IndexInfo index, List<Write> writes, Portion portion);
     }
 
     private final WriteTargets targets;
@@ -23,7 +24,7 @@ public final class Ingest {
     private Optional<WriterShares> shares = Optional.empty();
 
     public Ingest(MetadataView catalog, Documents documents, Admin admin, TemplateReader templates) {
-        this(catalog, documents, admin, templates, (index, writes, share) -> documents.write(index, writes, share));
+        this(catalog, documents, admin, templates, (index, writes, portion) -> documents.write(index, writes, portion));
     }
 
     /** For tests, which put a sender of their own in place of the shards. */
@@ -45,7 +46,7 @@ public final class Ingest {
                         request, targets.resolve(request, named.name(), _ -> named.createsIndex()), writes)
                 .join();
         ReroutingSender own = senderFor(request);
-        return own.outcomeOf(own.write(index, writes, 1).join().getFirst(), index);
+        return own.outcomeOf(own.write(index, writes, Portion.WHOLE).join().getFirst(), index);
     }
 
     /** An empty tally, in which a bulk counts its writes before it sends any. */
@@ -68,6 +69,6 @@ public final class Ingest {
     private ReroutingSender senderFor(WriteRequest request) {
         return new ReroutingSender(
                 targets.documents().rerouting(),
-                (index, writes, share) -> request.client().call(() -> sender.write(index, writes, share)));
+                (index, writes, portion) -> request.client().call(() -> sender.write(index, writes, portion)));
     }
 }

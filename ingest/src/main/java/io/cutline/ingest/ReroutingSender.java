@@ -1,5 +1,6 @@
 package io.cutline.ingest;
 
+import io.cutline.cluster.write.Portion;
 import io.cutline.cluster.write.Rerouting;
 import io.cutline.metadata.IndexInfo;
 import io.cutline.shard.Write;
@@ -22,9 +23,9 @@ final class ReroutingSender implements Ingest.Sender {
     }
 
     @Override
-    public CompletableFuture<List<WriteResult>> write(IndexInfo index, List<Write> writes, double share) {
+    public CompletableFuture<List<WriteResult>> write(IndexInfo index, List<Write> writes, Portion portion) {
         return rerouting.write(index, writes, (holder, some) -> {
-            CompletableFuture<List<WriteResult>> sent = shards.write(holder, some, share);
+            CompletableFuture<List<WriteResult>> sent = shards.write(holder, some, portion);
             return holder.uuid().equals(index.uuid()) ? sent : sent.thenApply(results -> noted(holder, results));
         });
     }

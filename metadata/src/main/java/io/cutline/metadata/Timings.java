@@ -19,6 +19,9 @@ public enum Timings {
     /** More small nodes than this keep the metadata's leader busy, and would swamp its voters if they all called at once. */
     public static final int CROWD = 100;
 
+    private static final int FEW_GROUPS = 8;
+    private static final int MOST_PATIENCE_MILLIS = 75;
+
     private static final Knob LEAST_GRACE_MILLIS = new Knob("gates.least_grace_millis", 10, 1);
 
     /** Three quarters of the least are more than the longest least grace. */
@@ -82,9 +85,25 @@ public enum Timings {
         return millis(0, 150);
     }
 
-    /** How long news of a commit waits for an entry to travel with. Cuts lag by more. */
+    /**
+     * The same for a bulk that goes to so many groups. It costs an entry in each and waits for the slowest, so the more they are, the more
+     * sharing saves, and the less it adds to the wait. See journal/fewer-entries-and-wakes.md.
+     */
+    public static Duration patienceOfABulk(int groups) {
+        return Duration.ofMillis(Math.clamp(groups - (long) FEW_GROUPS, 0, MOST_PATIENCE_MILLIS));
+    }
+
+    /** How long news of a commit waits for an entry to travel with. That is longer than entries are spaced, and cuts lag by more. */
     public Duration commitLinger() {
-        return millis(50, 200);
+        return millis(MOST_PATIENCE_MILLIS + 15, 200);
+    }
+
+    /**
+     * How long a leader waits for a bare quorum to confirm its term. Among few nodes it asks all its followers at once, since their replies
+     * often stand in for probes of the metadata's voters.
+     */
+    public Duration askOtherVotersAfter(int nodes) {
+        return millis(nodes > FEW_NODES ? 10 : 0, 30);
     }
 
     /** For what is looked at in case it has changed. Each look wakes a thread. */

@@ -1,6 +1,7 @@
 package io.cutline.ingest;
 
 import io.cutline.cluster.write.Documents;
+import io.cutline.cluster.write.Portion;
 import io.cutline.metadata.IndexInfo;
 import io.cutline.planted.StandIn;
 import io.cutline.shard.Write;
@@ -14,8 +15,8 @@ public final class WriteAsksEveryGroup {
 
     @StandIn(in = Ingest.class)
     static CompletableFuture<List<WriteResult>> write(
-            Documents documents, IndexInfo index, List<Write> writes, double share) {
-        CompletableFuture<List<WriteResult>> written = documents.write(index, writes, share);
+            Documents documents, IndexInfo index, List<Write> writes, Portion portion) {
+        CompletableFuture<List<WriteResult>> written = documents.write(index, writes, portion);
         return documents.count(index).thenCompose(_ -> written);
     }
 }

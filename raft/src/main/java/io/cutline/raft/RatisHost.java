@@ -54,7 +54,7 @@ public final class RatisHost implements RaftHost {
         this.scheduler = scheduler;
         this.settings = settings;
         logCaches = new Shares(logs.part(settings.cacheBytes()));
-        termChecks = new TermChecks(transport, scheduler, health::timings, (group, incumbent) -> {
+        termChecks = new TermChecks(transport, scheduler, health::askOtherVotersAfter, (group, incumbent) -> {
             RatisReplica replica = replicas.get(group);
             return replica == null ? OptionalLong.empty() : replica.trustedTerm(incumbent);
         });

@@ -4,7 +4,6 @@ import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
 import io.cutline.core.wire.Added;
-import io.cutline.metadata.Timings;
 import io.cutline.raft.recovery.Incumbents;
 import io.cutline.raft.recovery.Voters;
 import java.time.Duration;
@@ -41,12 +40,9 @@ final class TermChecks {
     static final Rpc<Question, Terms> TERMS = Rpc.of("raft.terms", Rpc.Lane.CONTROL, Question.class, Terms.class);
     private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
-    /** Among small nodes a bare quorum is asked, and the other voters only if that has not agreed by this time. */
-    private static final Duration ASK_OTHERS_AFTER = Duration.ofMillis(30);
-
     private final Transport transport;
     private final Scheduler scheduler;
-    private final Supplier<Timings> timings;
+    private final Supplier<Duration> askOthersAfter;
 
     /** How long each peer took over its last answer. */
     private final Map<String, Long> tookNanos = new ConcurrentHashMap<>();
@@ -54,16 +50,19 @@ final class TermChecks {
     private List<Check> waiting = new ArrayList<>();
 
     TermChecks(Transport transport, Scheduler scheduler, BiFunction<UUID, Optional<Long>, OptionalLong> trustedTerm) {
-        this(transport, scheduler, () -> Timings.DEFAULT, trustedTerm);
+        this(transport, scheduler, () -> Duration.ZERO, trustedTerm);
     }
 
-    /** @param trustedTerm the term of this node's replica of a group, if it has one and that is trusted under the nonce */
+    /**
+     * @param askOthersAfter how long a bare quorum has to agree, before the other voters are asked too
+     * @param trustedTerm the term of this node's replica of a group, if it has one and that is trusted under the nonce
+     */
     TermChecks(
             Transport transport,
             Scheduler scheduler,
-            Supplier<Timings> timings,
+            Supplier<Duration> askOthersAfter,
             BiFunction<UUID, Optional<Long>, OptionalLong> trustedTerm) {
-        this.timings = timings;
+        this.askOthersAfter = askOthersAfter;
         this.transport = transport;
         this.scheduler = scheduler;
         transport.serve(TERMS, (_, question) -> {
@@ -104,12 +103,13 @@ final class TermChecks {
     private void send() {
         List<Check> checks = takeWaiting();
         Runnable askAll = () -> send(checks, check -> check.voters.all());
-        if (!timings.get().areSparing()) {
+        Duration wait = askOthersAfter.get();
+        if (wait.isZero()) {
             askAll.run();
             return;
         }
         send(checks, this::quickestQuorum);
-        Scheduler.Timer others = scheduler.schedule(ASK_OTHERS_AFTER, askAll);
+        Scheduler.Timer others = scheduler.schedule(wait, askAll);
         CompletableFuture.allOf(checks.stream().map(check -> check.result).toArray(CompletableFuture<?>[]::new))
                 .thenRun(others::cancel);
     }

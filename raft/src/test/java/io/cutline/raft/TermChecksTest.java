@@ -17,6 +17,8 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class TermChecksTest {
     private static final Voters THREE = new Voters(List.of("a", "b", "c"), List.of());
@@ -45,10 +47,12 @@ class TermChecksTest {
         assertThat(confirm(THREE)).isTrue();
     }
 
-    @Test
-    void aSmallNodeAsksOneFollowerAndTheOtherOnlyIfThatIsSilent() {
+    @ParameterizedTest
+    @EnumSource
+    void oneOfManyNodesAsksOneFollowerAndTheOtherOnlyIfThatIsSilent(Timings timings) {
         SimNode node = sim.start("a");
-        TermChecks sparing = new TermChecks(node, node, () -> Timings.SMALL_NODES, (_, _) -> OptionalLong.of(5));
+        TermChecks sparing =
+                new TermChecks(node, node, () -> timings.askOtherVotersAfter(17), (_, _) -> OptionalLong.of(5));
         start("b");
         start("c");
         sim.node("b").orElseThrow().pause();

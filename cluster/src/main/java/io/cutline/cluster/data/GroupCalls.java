@@ -67,6 +67,7 @@ public final class GroupCalls {
      *     before later reads, cuts and writes of other documents, or never
      * @param stale the same for a client that hangs up: a write that arrives later is sent back
      * @param ticket keeps a write that has failed from replacing a later one, whatever the clocks do. Empty from a build of wire level 8
+     * @param spread to how many groups the bulk of these writes goes, or the narrowest of several. 0 if that is not told
      */
     public record Request(
             UUID group,
@@ -77,7 +78,22 @@ public final class GroupCalls {
             @Since(8) @Added(tag = 5, skippable = true) Optional<LeaderTime> stale,
 
             @Since(value = 9, early = true) @Added(tag = 6, skippable = true)
-            Optional<Ticket> ticket) {
+            Optional<Ticket> ticket,
+
+            @Since(value = 10, early = true) @Added(tag = 7, skippable = true)
+            int spread) {
+        /** One that is no part of a bulk. */
+        Request(
+                UUID group,
+                long term,
+                long afterIndex,
+                Operation operation,
+                Optional<LeaderTime> expires,
+                Optional<LeaderTime> stale,
+                Optional<Ticket> ticket) {
+            this(group, term, afterIndex, operation, expires, stale, ticket, 0);
+        }
+
         /** One that is never late. */
         Request(UUID group, long term, long afterIndex, Operation operation) {
             this(group, term, afterIndex, operation, endOf(term), endOf(term), Optional.empty());

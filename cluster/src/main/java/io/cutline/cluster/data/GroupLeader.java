@@ -20,6 +20,7 @@ import io.cutline.core.wire.Codec;
 import io.cutline.core.wire.WireLevel;
 import io.cutline.metadata.LeaderTime;
 import io.cutline.metadata.OtherClocks;
+import io.cutline.metadata.Timings;
 import io.cutline.raft.LeaderLog;
 import io.cutline.raft.NotAppended;
 import io.cutline.raft.RaftReplica;
@@ -399,7 +400,8 @@ final class GroupLeader {
         long linedUpNanos = scheduler.nanoTime();
         Supplier<CompletableFuture<Reply>> pass = () -> {
             long heldNanos = scheduler.nanoTime() - linedUpNanos;
-            CompletableFuture<Reply> outcome = ofItsTerm.add(new Taken(apply, request), apply.bytes());
+            CompletableFuture<Reply> outcome =
+                    ofItsTerm.add(new Taken(apply, request), apply.bytes(), Timings.patienceOfABulk(request.spread()));
             inTheLog.add(request.term(), keys, outcome);
             // In a flood all senders are slow, and wait for one another.
             boolean wasHeld = heldNanos > LONG_HOLD.toNanos() && heldNanos > FAR_SLOWER * roundTripNanos;

@@ -133,6 +133,17 @@ public final class Documents {
         return context.catalog().state().writeIndexOf(name).map(IndexInfo::name).orElse(name);
     }
 
+    /** To how many groups of an index so many writes may go, as far as this node knows. */
+    public int mostGroupsFor(String index, int writes) {
+        return Math.min(
+                writes,
+                context.catalog()
+                        .state()
+                        .index(index)
+                        .map(known -> known.groups().size())
+                        .orElse(1));
+    }
+
     /** The open index of this name or alias. Before it says INDEX_NOT_FOUND, it makes sure that this node is not merely behind. */
     public CompletableFuture<IndexInfo> resolve(String name) {
         return resolve(name, false);
@@ -179,11 +190,11 @@ public final class Documents {
      * each at most once. {@link IndexInfo#shardOf} gives a write's shard.
      */
     public CompletableFuture<List<WriteResult>> write(IndexInfo index, List<Write> writes) {
-        return write(index, writes, 1);
+        return write(index, writes, Portion.WHOLE);
     }
 
-    /** @param share how much of its request these writes are, if that goes to other indices too */
-    public CompletableFuture<List<WriteResult>> write(IndexInfo index, List<Write> writes, double share) {
+    /** For a request that may go to other indices too. */
+    public CompletableFuture<List<WriteResult>> write(IndexInfo index, List<Write> writes, Portion portion) {
         WriteResult[] results = new WriteResult[writes.size()];
         Map<UUID, List<Routed>> byGroup = new HashMap<>();
         long bytes = 0;
@@ -193,12 +204,13 @@ public final class Documents {
             byGroup.computeIfAbsent(index.groupOf(routed.shard()).id(), _ -> new ArrayList<>())
                     .add(routed);
         }
-        Optional<WriteDoor.Visit> visit = door.enterToWrite(index.name(), byGroup.keySet(), bytes, share);
+        Optional<WriteDoor.Visit> visit = door.enterToWrite(index.name(), byGroup.keySet(), bytes, portion.share());
         if (visit.isEmpty()) {
             WriteResult refused = failed(WriteDoor.tooFast(index.name()));
             return CompletableFuture.completedFuture(Collections.nCopies(writes.size(), refused));
         }
-        Bulk bulk = new Bulk(index, visit.get(), results, ClientPresence.current());
+        int spread = byGroup.size() + portion.otherGroups();
+        Bulk bulk = new Bulk(index, visit.get(), results, spread, ClientPresence.current());
         return forEachGroup(index, group -> send(bulk, group, byGroup.getOrDefault(group.id(), List.of())))
                 .whenComplete((_, _) -> bulk.visit().leave())
                 .thenApply(_ -> Arrays.asList(results));
@@ -209,7 +221,8 @@ public final class Documents {
         return new WriteResult.Failed(coded.code(), coded.getMessage());
     }
 
-    private record Bulk(IndexInfo index, WriteDoor.Visit visit, WriteResult[] results, ClientPresence asker) {}
+    private record Bulk(
+            IndexInfo index, WriteDoor.Visit visit, WriteResult[] results, int spread, ClientPresence asker) {}
 
     private CompletableFuture<Void> send(Bulk bulk, GroupInfo group, List<Routed> writes) {
         if (writes.isEmpty()) {
@@ -235,7 +248,7 @@ public final class Documents {
                 .mapToLong(routed -> WriteEntry.sizeOf(routed.write()))
                 .sum();
         WriteWindow.Sent sent = bulk.visit().send(group.id(), bytes);
-        return call(new Chunk(bulk.index(), group, chunk, bulk.asker()), bytes)
+        return call(new Chunk(bulk.index(), group, chunk, bulk.spread(), bulk.asker()), bytes)
                 .handle((written, failure) -> {
                     sent.noteHold(context.leaders().heldNanos(group.id()));
                     sent.ended(failure == null);

@@ -14,6 +14,7 @@ import io.cutline.metadata.GroupInfo;
 import io.cutline.metadata.IndexInfo;
 import io.cutline.metadata.LeaderTime;
 import io.cutline.metadata.MetadataView;
+import io.cutline.metadata.Timings;
 import io.cutline.net.relay.Relays;
 import io.cutline.shard.Write;
 import io.cutline.shard.feed.Seal;
@@ -79,6 +80,7 @@ public final class LeaderCall {
     private final Context context;
     private final IndexInfo index;
     private final GroupInfo group;
+    private final int spread;
     private final Supplier<CompletableFuture<GroupCalls.Operation>> look;
     private final CompletableFuture<GroupCalls.Result> result = new CompletableFuture<>();
     private final long deadlineNanos;
@@ -106,7 +108,9 @@ public final class LeaderCall {
             IndexInfo index,
             GroupInfo group,
             GroupCalls.Operation operation,
+            int spread,
             Supplier<CompletableFuture<GroupCalls.Operation>> look) {
+        this.spread = spread;
         this.look = look;
         this.context = context;
         this.index = index;
@@ -119,17 +123,21 @@ public final class LeaderCall {
     /** Fails with a 4xx code only if nothing was applied. */
     public static CompletableFuture<GroupCalls.Result> start(
             Context context, IndexInfo index, GroupInfo group, GroupCalls.Operation operation) {
-        return start(context, index, group, operation, () -> CompletableFuture.completedFuture(operation));
+        return start(context, index, group, operation, 0, () -> CompletableFuture.completedFuture(operation));
     }
 
-    /** @param look is asked before each attempt. It gives what is still wanted of the operation, or fails the call */
+    /**
+     * @param spread as in {@link GroupCalls.Request}
+     * @param look is asked before each attempt. It gives what is still wanted of the operation, or fails the call
+     */
     public static CompletableFuture<GroupCalls.Result> start(
             Context context,
             IndexInfo index,
             GroupInfo group,
             GroupCalls.Operation operation,
+            int spread,
             Supplier<CompletableFuture<GroupCalls.Operation>> look) {
-        LeaderCall call = new LeaderCall(context, index, group, operation, look);
+        LeaderCall call = new LeaderCall(context, index, group, operation, spread, look);
         context.scheduler().execute(call::attempt);
         return call.result;
     }
@@ -195,9 +203,10 @@ public final class LeaderCall {
                         : operation,
                 Optional.of(leader.time().passedBy(endNanos)),
                 Optional.of(leader.time().likelyAt(awake.at(staleNanos))),
-                Optional.of(new Ticket(leader.count(), roundTripNanos)));
+                Optional.of(new Ticket(leader.count(), roundTripNanos)),
+                spread);
         CompletableFuture<Reply> call = context.relays().call(leader.node(), GroupCalls.REQUEST, request, timeLeft());
-        watch(leader, call);
+        watch(leader, call, Timings.patienceOfABulk(spread));
         Runnable stopWaiting = context.leaders().whenSucceeded(group.id(), leader, () -> call.cancel(false));
         call.whenCompleteAsync(
                 (reply, failure) -> {
@@ -217,11 +226,12 @@ public final class LeaderCall {
                 context.scheduler());
     }
 
-    private void watch(Leader leader, CompletableFuture<Reply> call) {
+    /** @param patience for which the leader may hold the call back, and is not late */
+    private void watch(Leader leader, CompletableFuture<Reply> call, Duration patience) {
         Duration pause = context.leaders().timings().areSparing() ? WATCH_SPARINGLY_EVERY : WATCH_EVERY;
-        Scheduler.Timer timer = context.scheduler().schedule(pause, () -> {
+        Scheduler.Timer timer = context.scheduler().schedule(pause.plus(patience), () -> {
             placement().ifPresent(placed -> context.leaders().check(placed, leader));
-            watch(leader, call);
+            watch(leader, call, Duration.ZERO);
         });
         call.whenComplete((_, _) -> timer.cancel());
     }

@@ -26,8 +26,12 @@ final class SharedWrite {
     /** @param position in its bulk */
     record Routed(int position, int shard, Write write) {}
 
-    /** Some of one bulk's writes, in the bulk's order. */
-    record Chunk(IndexInfo index, GroupInfo group, List<Routed> writes, ClientPresence asker) {}
+    /**
+     * Some of one bulk's writes, in the bulk's order.
+     *
+     * @param spread to how many groups that bulk goes
+     */
+    record Chunk(IndexInfo index, GroupInfo group, List<Routed> writes, int spread, ClientPresence asker) {}
 
     private record Placed(int chunk, int place, Routed routed) {}
 
@@ -63,7 +67,8 @@ final class SharedWrite {
                 .reduce((a, b) -> b.index().mapping().isNewerThan(a.index().mapping()) ? b : a)
                 .orElseThrow();
         SharedWrite write = new SharedWrite(chunks, newest.index());
-        return LeaderCall.start(context, newest.index(), newest.group(), write.operation, write::dropAbandoned)
+        int spread = chunks.stream().mapToInt(Chunk::spread).min().orElseThrow();
+        return LeaderCall.start(context, newest.index(), newest.group(), write.operation, spread, write::dropAbandoned)
                 .thenApply(result -> write.byChunk(((Result.Written) result).results()));
     }
 

@@ -10,6 +10,8 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class BatcherTest {
+    private static final Duration PATIENCE = Duration.ofMillis(75);
+
     private final Simulation sim = new Simulation(1);
     private final List<List<String>> sent = new ArrayList<>();
     private final List<CompletableFuture<List<Integer>>> answers = new ArrayList<>();
@@ -42,6 +44,60 @@ class BatcherTest {
         });
         sim.run(Duration.ofSeconds(1));
         assertThat(leftMillis).containsExactly(0L, 10L, 160L, 170L);
+    }
+
+    @Test
+    void patientItemsWaitForCompanyUntilTheirPatienceEnds() {
+        overlapPatiently();
+        sim.run(Duration.ofMillis(70));
+        batcher.add("c", 1, PATIENCE);
+        assertThat(sent).hasSize(1);
+        sim.run(Duration.ofMillis(10));
+        assertThat(sent).containsExactly(List.of("a"), List.of("b", "c"));
+    }
+
+    @Test
+    void anItemWithoutPatienceTakesThemAlongAtOnce() {
+        overlapPatiently();
+        batcher.add("c", 1);
+        assertThat(sent).containsExactly(List.of("a"), List.of("b", "c"));
+    }
+
+    @Test
+    void soDoesOneThatMakesTheBatchWorthItsCost() {
+        overlapPatiently();
+        batcher.add("c", Batcher.SMALL_BYTES, PATIENCE);
+        assertThat(sent).containsExactly(List.of("a"), List.of("b", "c"));
+    }
+
+    @Test
+    void aLoneWriterDoesNotWaitHoweverPatient() {
+        batcher.add("a", 1, PATIENCE).thenRun(() -> batcher.add("b", 1, PATIENCE));
+        answers.getFirst().complete(List.of(1));
+        assertThat(sent).containsExactly(List.of("a"), List.of("b"));
+    }
+
+    @Test
+    void oneThatIsLeftAloneSoonStopsWaiting() {
+        overlapPatiently();
+        sim.run(PATIENCE.plusMillis(1));
+        answers.getLast().complete(List.of(1));
+        batcher.add("c", 1, PATIENCE);
+        assertThat(sent).hasSize(2);
+
+        sim.run(Duration.ofMillis(450));
+        answers.getLast().complete(List.of(1));
+        batcher.add("d", 1, PATIENCE);
+        answers.getLast().complete(List.of(1));
+        batcher.add("e", 1, PATIENCE);
+        assertThat(sent).hasSize(5);
+    }
+
+    private void overlapPatiently() {
+        batcher.add("a", 1, PATIENCE);
+        batcher.add("b", 1, PATIENCE);
+        answers.getFirst().complete(List.of(1));
+        assertThat(sent).hasSize(1);
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.cutline.cluster.data;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.cluster.write.Documents;
+import io.cutline.cluster.write.Portion;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.wire.Codec;
@@ -74,6 +75,33 @@ class ResendSimulationTest {
                 500,
                 seed -> assertThat(new WriteStory(folder, seed, false, List.of(), CROWD).run())
                         .allMatch(WriteResult.Applied.class::isInstance));
+    }
+
+    @Test
+    void soDoBulksThatWaitLongerForCompany() {
+        Seeds.run(50, 500, seed -> {
+            WriteStory story = new WriteStory(folder, seed, seed % 2 == 0, List.of(), CROWD);
+            story.portion = new Portion(0.5, 100);
+            assertThat(story.run()).allMatch(result -> seed % 2 == 0 || result instanceof WriteResult.Applied);
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"7, 100, 202", "100, 30, 45"})
+    void bulksThatGoToManyGroupsShareFewerEntries(int otherGroups, int fewest, int most) {
+        WriteStory story = new WriteStory(folder, 1, false, List.of(), CROWD);
+        story.portion = new Portion(0.5, otherGroups);
+        story.write(story.documents, List.of("first"));
+        story.sim.run(Duration.ofSeconds(2));
+        for (int bulk = 0; bulk < 100; bulk++) {
+            story.write(story.documents, List.of("a" + bulk));
+            story.write(story.crowd.getFirst(), List.of("b" + bulk));
+            story.sim.run(Duration.ofMillis(25));
+        }
+        story.sim.run(Duration.ofMillis(100));
+
+        assertThat(story.answers.values()).allMatch(answer -> answer.getNow(null) instanceof WriteResult.Applied);
+        assertThat(story.log.committed()).hasSizeBetween(fewest, most);
     }
 
     @Test

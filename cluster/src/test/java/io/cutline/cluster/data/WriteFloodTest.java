@@ -3,6 +3,7 @@ package io.cutline.cluster.data;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.cluster.write.Documents;
+import io.cutline.cluster.write.Portion;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Mapping;
@@ -451,7 +452,7 @@ class WriteFloodTest {
         long bytes = writes.stream().mapToLong(WriteEntry::sizeOf).sum();
         requests.record(bytes);
         tally.sent++;
-        documents.write(index, writes, share).thenAccept(results -> {
+        documents.write(index, writes, new Portion(share, 0)).thenAccept(results -> {
             requests.release(bytes);
             tally.ended++;
             if (results.stream().allMatch(SAVED::equals)) {

@@ -3,6 +3,7 @@ package io.cutline.cluster.data;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.cluster.write.Documents;
+import io.cutline.cluster.write.Portion;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.memory.MemoryPool;
 import io.cutline.core.wire.Codec;
@@ -52,6 +53,7 @@ final class WriteStory {
     record Logged(long term, byte[] entry) {}
 
     boolean someHangUp;
+    Portion portion = Portion.WHOLE;
     Instant wallTime = Instant.EPOCH;
     long lostNanos;
 
@@ -189,7 +191,8 @@ final class WriteStory {
     void write(Documents on, List<String> ids) {
         CompletableFuture<List<WriteResult>> results = on.write(
                 index,
-                ids.stream().<Write>map(id -> new Write.Create(id, new byte[0])).toList());
+                ids.stream().<Write>map(id -> new Write.Create(id, new byte[0])).toList(),
+                portion);
         for (String id : ids) {
             expect(id, results.thenApply(all -> all.get(ids.indexOf(id))));
         }

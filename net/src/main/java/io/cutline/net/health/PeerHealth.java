@@ -88,6 +88,7 @@ public final class PeerHealth {
     private Map<String, Spread> backlogs = Map.of();
     private final PingTurns turns = new PingTurns(this::peer);
     private volatile Timings timings = Timings.DEFAULT;
+    private volatile int nodeCount;
 
     public PeerHealth(Transport transport, Scheduler scheduler) {
         this.transport = new ObservedTransport(
@@ -155,11 +156,17 @@ public final class PeerHealth {
         }
         listed = state;
         timings = Timings.of(state);
+        nodeCount = state.nodes().size();
     }
 
     /** As of the last state that it has seen. */
     public Timings timings() {
         return timings;
+    }
+
+    /** As in {@link Timings#askOtherVotersAfter}. */
+    public Duration askOtherVotersAfter() {
+        return timings.askOtherVotersAfter(nodeCount);
     }
 
     /** Whether no node has gone down lately. A failure uses most of the time that cuts may stop for, so hand-overs wait. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.reflect.Reflection;
 import io.cutline.cluster.write.Documents;
+import io.cutline.cluster.write.Portion;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.FieldType;
 import io.cutline.core.data.Mapping;
@@ -106,7 +107,7 @@ class LargeBulkTest {
                 Thread.ofVirtual().factory());
     }
 
-    private CompletableFuture<List<WriteResult>> save(IndexInfo index, List<Write> writes, double share) {
+    private CompletableFuture<List<WriteResult>> save(IndexInfo index, List<Write> writes, Portion portion) {
         if (writes.stream().anyMatch(write -> write.id().equals("last"))) {
             atTheLastWrite.run();
         }
