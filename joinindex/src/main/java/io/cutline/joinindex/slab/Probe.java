@@ -185,6 +185,7 @@ public final class Probe {
                 chosen[i] = Long.compress(wanted.open(ahead[i]) & inRun, run.withRows(block));
                 bounds[i] = run.bounds(block);
             }
+            some = keepChosen(some);
             long sum = 0;
             for (int i = 0; i < some; i++) {
                 sum += run.firsts((int) bounds[i] >>> 6) + run.firsts((int) (bounds[i] >>> Integer.SIZE) >>> 6);
@@ -196,6 +197,19 @@ public final class Probe {
             Effort.spend(Long.BYTES * (long) some);
         }
         flush();
+    }
+
+    /** Where members lie apart, many entries have no rows, and each would cost a cache miss. */
+    private int keepChosen(int some) {
+        int kept = 0;
+        for (int i = 0; i < some; i++) {
+            long slots = chosen[i];
+            ahead[kept] = ahead[i];
+            bounds[kept] = bounds[i];
+            chosen[kept] = slots;
+            kept += (int) ((slots | -slots) >>> 63);
+        }
+        return kept;
     }
 
     /**
