@@ -210,7 +210,7 @@ final class SlabTotaller implements Totaller, SlabScan.Matches {
 
     @Override
     public Probe.Masks byMasks(SlabRows run) {
-        return byMember
+        return byMember && !ranks.isOneEach()
                 ? null
                 : (words, masks, handles, count) -> {
                     boolean fit = findGroups(run, handles, count);

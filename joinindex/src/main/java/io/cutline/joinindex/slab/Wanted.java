@@ -435,11 +435,18 @@ public final class Wanted {
     public final class Ranks {
         private final int[] firsts = new int[count + 1];
         private int lastEntry;
+        private boolean isOneEach = true;
 
         private Ranks() {
             for (int entry = 0; entry < count; entry++) {
                 firsts[entry + 1] = firsts[entry] + Long.bitCount(slots[entry]);
+                isOneEach &= Long.bitCount(slots[entry]) == 1;
             }
+        }
+
+        /** Whether each entry has one member, so that a handle need not have the slot's bits. */
+        public boolean isOneEach() {
+            return isOneEach;
         }
 
         public int count() {
