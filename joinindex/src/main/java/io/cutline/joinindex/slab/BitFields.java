@@ -8,6 +8,15 @@ record BitFields(MemorySegment memory, int bits) {
     /** A wider one could span nine bytes. */
     private static final int WIDEST_UNALIGNED = Long.SIZE - Byte.SIZE;
 
+    /** What so many take, if each needs so many bits. */
+    static long bytesFor(long count, int leastBits) {
+        return count * widthFor(leastBits) / Byte.SIZE + 2 * Long.BYTES;
+    }
+
+    private static int widthFor(int leastBits) {
+        return leastBits > WIDEST_UNALIGNED ? Long.SIZE : leastBits;
+    }
+
     private long mask() {
         return bits == Long.SIZE ? -1 : (1L << bits) - 1;
     }
@@ -112,18 +121,28 @@ record BitFields(MemorySegment memory, int bits) {
         private long at;
 
         Writer(long count, int leastBits, NativeMemory from) {
-            bits = leastBits > WIDEST_UNALIGNED ? Long.SIZE : leastBits;
-            memory = from.allocate(count * bits / Byte.SIZE + 2 * Long.BYTES);
+            bits = widthFor(leastBits);
+            memory = from.allocate(bytesFor(count, leastBits));
         }
 
         void add(long value) {
-            assert Packing.bitsFor(value) <= bits;
+            add(value, bits);
+        }
+
+        /** Adds the lowest bits of any number. */
+        void addWrapped(long value) {
+            add(value & -1L >>> -bits);
+        }
+
+        /** Adds a number that takes so many bits, which may be those of several fields. */
+        void add(long value, int width) {
+            assert Packing.bitsFor(value) <= width;
             word |= value << used;
-            used += bits;
+            used += width;
             if (used >= Long.SIZE) {
                 memory.setAtIndex(Layouts.LONG, at++, word);
                 used -= Long.SIZE;
-                word = used == 0 ? 0 : value >>> (bits - used);
+                word = used == 0 ? 0 : value >>> (width - used);
             }
         }
 

@@ -37,6 +37,11 @@ final class Cells {
 
     private int distinctClasses;
 
+    /** No class that has a cell is in a word below the one, or from the other on. */
+    private int firstWord = Integer.MAX_VALUE;
+
+    private int wordLimit;
+
     Partners partners = Partners.NONE;
 
     /** How many slots a scan reads apart, or passes over, that it would not if the slab were sorted afresh. */
@@ -62,7 +67,8 @@ final class Cells {
 
     private void notePresent(int ofClass) {
         later.add(ofClass);
-
+        firstWord = Math.min(firstWord, ofClass >>> 6);
+        wordLimit = Math.max(wordLimit, (ofClass >>> 6) + 1);
         distinctClasses += present.has(ofClass) ? 0 : 1;
         present.add(ofClass);
     }
@@ -98,15 +104,21 @@ final class Cells {
         return classes[found >= 0 ? found : ~found - 1];
     }
 
-    /** For each cell that has enough of a run's rows to repay {@link RunningSums}, its first slot and then the one after its last. */
+    /**
+     * For each cell that has enough of a run's rows to repay {@link RunningSums}, its first slot and then the one after its last. So too
+     * for each slot after the cells, where a key stays that is too busy to follow its members to another slab.
+     */
     int[] sectionsOf(Run run) {
         IntArrayList sections = new IntArrayList();
         int least = LEAST_ROWS_OF_SECTION.value();
-        for (int cell = 0, first = run.startOf(starts[0]); cell < count; cell++) {
-            int end = run.startOf(starts[cell + 1]);
+        int slots = Long.SIZE * run.blocks();
+        for (int cell = 0, from = starts[0], first = run.startOf(from); from < slots; cell++) {
+            int to = cell < count ? starts[cell + 1] : from + 1;
+            int end = run.startOf(to);
             if (end - first >= least) {
-                sections.add(starts[cell], starts[cell + 1]);
+                sections.add(from, to);
             }
+            from = to;
             first = end;
         }
         return sections.toArray();
@@ -135,11 +147,13 @@ final class Cells {
      * Adds the cells whose classes pass, in rising order.
      *
      * @param passing a bit for each class that does
-     * @param words those of its words that are not 0
+     * @param words those of its words that are not 0, rising
      */
     void choose(long[] passing, int[] words, IntArrayList into) {
         boolean anyLater = false;
-        for (int word : words) {
+        int found = Arrays.binarySearch(words, firstWord);
+        for (int i = found < 0 ? ~found : found; i < words.length && words[i] < wordLimit; i++) {
+            int word = words[i];
             if ((passing[word] & present.word(word)) != 0) {
                 anyLater |= (passing[word] & later.word(word)) != 0;
                 if (word + 1 < firstOfWord.length) {

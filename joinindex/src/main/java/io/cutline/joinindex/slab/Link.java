@@ -1,6 +1,7 @@
 package io.cutline.joinindex.slab;
 
 import io.cutline.shard.column.CodeReader;
+import io.cutline.shard.column.Packing;
 import io.cutline.shard.join.KeyIds;
 import java.util.Arrays;
 
@@ -49,6 +50,16 @@ public final class Link {
 
     public Homes homes() {
         return homes;
+    }
+
+    /** The bits that any home so far may have, plus one. An address leaves room for far more slots than a slab has. */
+    long usedBits() {
+        int bits = 0;
+        for (int slab = 0; slab < homes.slabs(); slab++) {
+            bits |= homes.address(slab, 0)
+                    | ((1 << Packing.bitsFor(homes.slots(slab).size())) - 1);
+        }
+        return bits;
     }
 
     boolean succeeds(Link other) {

@@ -6,8 +6,10 @@ import java.lang.foreign.MemorySegment;
 /**
  * Each row's home by a {@link Link}, plus one, and its zone among the {@link HomeZones}. 0 says nothing, since a key may get its home
  * later.
+ *
+ * @param storedBits those of a home plus one that are stored. The others are 0
  */
-record LinkedHomes(BitFields homes, MemorySegment zones, NativeMemory memory) {
+record LinkedHomes(BitFields homes, long storedBits, MemorySegment zones, NativeMemory memory) {
     private static final int ROWS_AT_ONCE = 1024;
 
     /** Writes the homes of some rows, or {@link Homes#NONE}. It may change the rows. */
@@ -16,9 +18,11 @@ record LinkedHomes(BitFields homes, MemorySegment zones, NativeMemory memory) {
     }
 
     static LinkedHomes of(Link link, int size, Source source, ChildPool pool, Runnable checkpoint) {
-        NativeMemory own = new NativeMemory(pool, 0);
+        long storedBits = link.usedBits();
+        int width = Long.bitCount(storedBits);
+        NativeMemory own = NativeMemory.forPieces(pool, BitFields.bytesFor(size, width), HomeZones.bytesFor(size));
         try {
-            var writer = new BitFields.Writer(size, Integer.SIZE, own);
+            var writer = new BitFields.Writer(size, width, own);
             MemorySegment zones = own.allocate(HomeZones.bytesFor(size));
             int[] rows = new int[ROWS_AT_ONCE];
             long[] homes = new long[ROWS_AT_ONCE];
@@ -30,21 +34,31 @@ record LinkedHomes(BitFields homes, MemorySegment zones, NativeMemory memory) {
                 }
                 source.read(rows, count, homes);
                 for (int i = 0; i < count; i++) {
-                    writer.add(homes[i] + 1);
+                    // A home that has only just been given may not fit.
+                    writer.add(((homes[i] + 1) & ~storedBits) == 0 ? Long.compress(homes[i] + 1, storedBits) : 0);
                 }
                 link.zones.write(homes, count, from, zones);
             }
-            return new LinkedHomes(writer.finish(), zones, own);
+            return new LinkedHomes(writer.finish(), storedBits, zones, own);
         } catch (RuntimeException | Error e) {
             own.close();
             throw e;
         }
     }
 
+    /** Writes the homes of some rows, each plus one. */
+    void read(int[] rows, int count, long[] into) {
+        homes.read(rows, count, into, 0);
+        long bits = storedBits;
+        for (int i = 0; i < count; i++) {
+            into[i] = Long.expand(into[i], bits);
+        }
+    }
+
     /** For the same rows, and the link that succeeds this one's. */
     Source inheritedBy(Link link) {
         return (rows, count, into) -> {
-            homes.read(rows, count, into, 0);
+            read(rows, count, into);
             link.inherit(into, count);
         };
     }
@@ -61,7 +75,7 @@ record LinkedHomes(BitFields homes, MemorySegment zones, NativeMemory memory) {
             int unknown = 0;
             for (int i = 0; i < count; i++) {
                 int old = oldRows[rows[i]];
-                into[i] = (old < 0 ? 0 : homes.get(old)) - 1;
+                into[i] = (old < 0 ? 0 : Long.expand(homes.get(old), storedBits)) - 1;
                 rows[unknown] = rows[i];
                 lacking[unknown] = i;
                 unknown += into[i] == Homes.NONE ? 1 : 0;

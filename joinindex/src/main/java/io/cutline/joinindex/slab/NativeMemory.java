@@ -5,6 +5,7 @@ import io.cutline.shard.join.NoRoomException;
 import io.cutline.shard.memory.HugePages;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
@@ -35,6 +36,7 @@ final class NativeMemory implements AutoCloseable {
 
     private final ChildPool pool;
     private final long expectedBytes;
+    private final boolean isExact;
     private final AtomicInteger users = new AtomicInteger(1);
 
     /** Null until it is needed, since to close one interrupts every thread. */
@@ -46,32 +48,55 @@ final class NativeMemory implements AutoCloseable {
 
     /** @param expectedBytes if these are few, its first pieces are not worth huge pages */
     NativeMemory(ChildPool pool, long expectedBytes) {
+        this(pool, expectedBytes, false);
+    }
+
+    private NativeMemory(ChildPool pool, long expectedBytes, boolean isExact) {
         this.pool = pool;
         this.expectedBytes = expectedBytes;
+        this.isExact = isExact;
+    }
+
+    /** For no more than pieces of these sizes. It then wastes less of its last huge page. */
+    static NativeMemory forPieces(ChildPool pool, long... sizes) {
+        return new NativeMemory(
+                pool, Arrays.stream(sizes).map(NativeMemory::padded).sum(), true);
+    }
+
+    private static long padded(long size) {
+        return Math.ceilDiv(size, LINE_BYTES) * LINE_BYTES;
     }
 
     /** Filled with zeros, and aligned to a line of the CPU's cache. */
     @SuppressWarnings("MustBeClosedChecker")
     synchronized MemorySegment allocate(long size) {
         arena = arena == null ? Arena.ofShared() : arena;
-        long padded = Math.ceilDiv(size, LINE_BYTES) * LINE_BYTES;
+        long padded = padded(size);
         long all = Math.max(expectedBytes, bytes + padded);
         try {
             if (all < HugePages.PAGE_BYTES) {
                 charge(padded);
                 return arena.allocate(size, LINE_BYTES);
             }
-            if (padded > stretch.byteSize() - usedOfStretch) {
-                stretch =
-                        HugePages.reserve(arena, padded, Math.min(STRETCH_FACTOR * all, MOST_SPARE_BYTES), LINE_BYTES);
-                usedOfStretch = 0;
+            if (!isExact) {
+                extend(padded, Math.min(STRETCH_FACTOR * all, MOST_SPARE_BYTES));
+            } else if (bytes == 0) {
+                charge(HugePages.takenExactly(expectedBytes));
+                stretch = HugePages.reserveExactly(arena, expectedBytes, LINE_BYTES);
             }
-            charge(HugePages.touched(usedOfStretch + padded) - HugePages.touched(usedOfStretch));
             usedOfStretch += padded;
             return stretch.asSlice(usedOfStretch - padded, size);
         } catch (OutOfMemoryError _) {
             throw new NoRoomException();
         }
+    }
+
+    private void extend(long more, long spare) {
+        if (more > stretch.byteSize() - usedOfStretch) {
+            stretch = HugePages.reserve(arena, more, spare, LINE_BYTES);
+            usedOfStretch = 0;
+        }
+        charge(HugePages.touched(usedOfStretch + more) - HugePages.touched(usedOfStretch));
     }
 
     private void charge(long more) {

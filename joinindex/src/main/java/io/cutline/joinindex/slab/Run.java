@@ -18,9 +18,6 @@ import java.util.stream.Stream;
  * and where those lie, and a bit marks each slot's first row. It never changes, but for the columns and {@link Aids} that one thread may add.
  */
 final class Run {
-    /** Sums leave one part in this many of the pool for rewriting slabs. Beyond that they are empty until the next run. */
-    private static final int SPARE_SHARE = 8;
-
     /** Stands for it and its columns, without holding it. */
     volatile Object identity = new Object();
 
@@ -39,6 +36,9 @@ final class Run {
     private final Map<Optional<Stored>, Ceilings> ceilings = new ConcurrentHashMap<>();
     private final Map<Aids.Summed, RunningSums> sums = new ConcurrentHashMap<>();
     private final Map<Link, LinkedHomes> links = new ConcurrentHashMap<>();
+
+    /** What each of the sums that have been planned takes, whether or not it had room. */
+    private final Map<Aids.Summed, Long> neededBytes = new ConcurrentHashMap<>();
 
     Run(Table table, MemorySegment directory, MemorySegment firsts, NativeMemory memory) {
 
@@ -180,8 +180,9 @@ final class Run {
         return null;
     }
 
-    private boolean lacks(Aids.Summed summed) {
+    private boolean lacks(Aids.Summed summed, long roomForSums) {
         return !sums.containsKey(summed)
+                && neededBytes.getOrDefault(summed, 0L) <= roomForSums
                 && Stream.concat(summed.by().stream(), summed.columns().stream())
                         .allMatch(column -> table.codes(column) != null);
     }
@@ -190,11 +191,12 @@ final class Run {
         return wanted.stream().allMatch(link -> table.codes(link.column()) == null || links.containsKey(link));
     }
 
-    boolean has(Aids aids) {
+    /** @param roomForSums sums that are known to need more bytes are not missed */
+    boolean has(Aids aids, long roomForSums) {
         return aids.filtered().stream().allMatch(column -> table.codes(column) == null || planes.containsKey(column))
                 && hasLinks(aids.links())
                 && aids.ranked().stream().noneMatch(this::lacksCeilings)
-                && aids.summed().stream().noneMatch(this::lacks)
+                && aids.summed().stream().noneMatch(summed -> lacks(summed, roomForSums))
                 && aids.summed().containsAll(sums.keySet())
                 && aids.links().containsAll(links.keySet());
     }
@@ -203,9 +205,9 @@ final class Run {
      * Makes the aids that it lacks, and frees the links and sums that are not among them. The caller has retained its memory.
      *
      * @param cells of its slots. Null if it is to have no sums
+     * @param roomForSums how many bytes they may take
      */
-    void add(Aids aids, Cells cells, ChildPool pool, Runnable checkpoint) {
-
+    void add(Aids aids, Cells cells, long roomForSums, ChildPool pool, Runnable checkpoint) {
         for (Stored column : aids.filtered()) {
             if (table.codes(column) != null && !planes.containsKey(column)) {
                 planes.put(column, Planes.of(table.codes(column), this, checkpoint));
@@ -222,12 +224,16 @@ final class Run {
             }
         }
         links.keySet().stream().filter(link -> !aids.links().contains(link)).forEach(this::drop);
+        long room = roomForSums;
         for (Aids.Summed summed : aids.summed()) {
-            if (lacks(summed)) {
-                boolean hasRoom = pool.usedBytes() < pool.allowanceBytes() - pool.allowanceBytes() / SPARE_SHARE;
-                sums.put(
-                        summed,
-                        RunningSums.of(this, summed, hasRoom ? cells.sectionsOf(this) : new int[0], pool, checkpoint));
+            if (lacks(summed, room)) {
+                RunningSums made = RunningSums.plan(this, summed, cells.sectionsOf(this), checkpoint);
+                neededBytes.put(summed, made.plannedBytes());
+                if (made.plannedBytes() <= room) {
+                    made.fill(pool, checkpoint);
+                    sums.put(summed, made);
+                    room -= made.plannedBytes();
+                }
             }
         }
         sums.keySet().stream().filter(summed -> !aids.summed().contains(summed)).forEach(this::drop);

@@ -26,6 +26,9 @@ public final class SectionTotals {
     private int[] ends = {};
     private int count;
 
+    /** For each, the strides whose beginnings are nearest to those two. */
+    private int[] strides = {};
+
     // Rows that are yet to be tested and tallied.
     private final int[] rows = new int[ROWS_AT_ONCE + Long.SIZE];
     private final int[] rowGroups = new int[rows.length];
@@ -176,13 +179,16 @@ public final class SectionTotals {
         if (sums.order != null && high != sums.order.packing().highest()) {
             sums.countThrough(high, sections, count, ends);
         }
+        strides = ArrayUtil.growNoCopy(strides, 2 * count);
         for (int i = 0; i < count; i++) {
-            added.addStrides(groups[i], sums, sections[i], nearestStride(i, starts[i]), nearestStride(i, ends[i]));
+            strides[2 * i] = nearestStride(i, starts[i]);
+            strides[2 * i + 1] = nearestStride(i, ends[i]);
         }
+        added.addStrides(sums, sections, strides, groups, count);
         for (Tally into : List.of(added, taken)) {
             for (int i = 0; i < count; i++) {
-                int start = sums.rowsBefore(sections[i], nearestStride(i, starts[i]));
-                int end = sums.rowsBefore(sections[i], nearestStride(i, ends[i]));
+                int start = sums.rowsBefore(sections[i], strides[2 * i]);
+                int end = sums.rowsBefore(sections[i], strides[2 * i + 1]);
                 boolean adds = into.equals(added);
                 list(i, adds ? starts[i] : start, adds ? start : starts[i]);
                 list(i, adds ? end : ends[i], adds ? ends[i] : end);
@@ -205,7 +211,7 @@ public final class SectionTotals {
     /** Has the rows between two positions of a section tallied, if there are any. */
     private void list(int chosen, int from, int to) {
         for (int position = from; position < to; position++) {
-            rows[pending] = sums.row(sections[chosen], sums.firstStrides[sections[chosen]], position);
+            rows[pending] = sums.row(sections[chosen], position);
             rowGroups[pending++] = groups[chosen];
         }
     }

@@ -30,6 +30,9 @@ public final class Slabs implements AutoCloseable {
     /** Keys stop moving into a slab until it has been merged, once their rows take one part in this many of the budget for columns. */
     private static final int MOVED_SHARE = 32;
 
+    /** Running sums leave room to rewrite the largest slab, and at least one part in this many of what all projections take. */
+    private static final int SPARE_SHARE = 32;
+
     private final Homes homes;
     private final ChildPool pool;
     private final ColumnCache cache;
@@ -304,8 +307,9 @@ public final class Slabs implements AutoCloseable {
             if (view != null) {
                 run.carryLinks(view.run, oldRows, rewrite.aids().links(), pool, rewrite.checkpoint());
             }
+            // The slabs that are yet to be loaded need the room more than sums do.
             tryAdd(
-                    rewrite.aids(),
+                    loader == null ? rewrite.aids() : rewrite.aids().withoutSums(),
                     run,
                     relayout == null ? homes.cells(number) : Optional.of(relayout.cells()),
                     rewrite.checkpoint());
@@ -544,10 +548,11 @@ public final class Slabs implements AutoCloseable {
     }
 
     public boolean have(Aids aids) {
+        long room = roomForSums();
         return hasHighest(aids)
                 && IntStream.range(0, count())
                         .allMatch(slab -> slabs.get(slab) == null
-                                || slabs.get(slab).run().has(possible(aids, homes.cells(slab))));
+                                || slabs.get(slab).run().has(possible(aids, homes.cells(slab)), room));
     }
 
     public boolean haveLinks(Set<Link> links) {
@@ -584,11 +589,21 @@ public final class Slabs implements AutoCloseable {
 
     private boolean tryAdd(Aids aids, Run run, Optional<Cells> cells, Runnable checkpoint) {
         try {
-            run.add(possible(aids, cells), cells.orElse(null), pool, checkpoint);
+            run.add(possible(aids, cells), cells.orElse(null), roomForSums(), pool, checkpoint);
             return true;
         } catch (NoRoomException _) {
             return false;
         }
+    }
+
+    /**
+     * How many more bytes running sums may take. Cached columns fill all but the room that is kept for rewrites, so to leave more than
+     * that free is to have no sums on a full node. See {@code journal/sums-without-room.md}.
+     */
+    private long roomForSums() {
+        long largest = written().mapToLong(slab -> slab.run().bytes()).max().orElse(0);
+        long spare = Math.max(largest, pool.usedBytes() / SPARE_SHARE);
+        return cache.isShort() ? -1 : pool.allowanceBytes() - pool.usedBytes() - spare;
     }
 
     public void dropSums() {

@@ -188,7 +188,7 @@ public final class TagTable {
             return 0;
         }
         try (NativeMemory _ = linked.memory()) {
-            linked.homes().read(rows, count, into, 0);
+            linked.read(rows, count, into);
         }
         return 1;
     }

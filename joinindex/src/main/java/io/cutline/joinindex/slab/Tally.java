@@ -5,6 +5,7 @@ import io.cutline.shard.column.CodeReader;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntConsumer;
+import org.apache.lucene.util.ArrayUtil;
 
 /**
  * Counts rows, and sums some of their columns of integers, for groups that are numbered from 0. Whatever adds throws an {@link
@@ -83,14 +84,25 @@ public final class Tally {
         }
     }
 
-    /** Adds the rows of a section's strides from one up to another. */
-    void addStrides(int group, RunningSums sums, int section, int from, int to) {
-        used[group >>> 6] |= 1L << group;
-        cells[stride * group] += sums.rowsBefore(section, to) - sums.rowsBefore(section, from);
+    /**
+     * Adds the rows of some strides of each of some sections.
+     *
+     * @param bounds as for {@link RunningSums#sums}
+     */
+    void addStrides(RunningSums sums, int[] sections, int[] bounds, int[] groups, int count) {
+        values = ArrayUtil.growNoCopy(values, 2 * count);
+        for (int i = 0; i < count; i++) {
+            used[groups[i] >>> 6] |= 1L << groups[i];
+            cells[stride * groups[i]] +=
+                    sums.rowsBefore(sections[i], bounds[2 * i + 1]) - sums.rowsBefore(sections[i], bounds[2 * i]);
+        }
         for (int column = 0; column < columns.size(); column++) {
-            int at = sumAt(group, column);
-            cells[at] = Math.addExact(cells[at], sums.sum(columns.get(column), from, to));
-            cells[at + 1] += sums.nulls(columns.get(column), from, to);
+            sums.sums(columns.get(column), bounds, count, values);
+            addValues(column, groups, count);
+            sums.nulls(columns.get(column), bounds, count, values);
+            for (int i = 0; i < count; i++) {
+                cells[sumAt(groups[i], column) + 1] += values[i];
+            }
         }
     }
 

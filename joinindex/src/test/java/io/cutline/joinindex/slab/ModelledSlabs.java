@@ -65,12 +65,12 @@ final class ModelledSlabs implements AutoCloseable {
 
     private final MemoryPool memory =
             MemoryPool.withLimits(Map.of(MemoryUse.COLUMNS, 1L << 28, MemoryUse.PROJECTIONS, 1L << 28));
-    private final ChildPool pool = memory.child(MemoryUse.PROJECTIONS);
+    final ChildPool pool = memory.child(MemoryUse.PROJECTIONS);
     private final ColumnCache cache = new ColumnCache(memory);
     private final Stored time = column("time");
     private final Stored amount = column("value");
     private final List<Stored> columns = List.of(time, amount);
-    private final Aids aids = new Aids(
+    final Aids aids = new Aids(
             Set.of(time),
             Set.of(Optional.of(amount), Optional.empty()),
             Set.of(
@@ -83,6 +83,9 @@ final class ModelledSlabs implements AutoCloseable {
     private final List<Row> rows = new ArrayList<>();
     private final int keys;
     private final int classCount;
+
+    /** The amounts of the rows that are written from now on are multiples of this. */
+    volatile long amountUnit = 1;
 
     /** How often running sums have spared some of a slab from being read. */
     final AtomicInteger sectionsUsed = new AtomicInteger();
@@ -153,7 +156,7 @@ final class ModelledSlabs implements AutoCloseable {
         return new Row(
                 anyKey(random),
                 random.nextInt(1000) < nullsPerThousand ? null : anyTime(random),
-                random.nextInt(1000) < nullsPerThousand ? null : random.nextLong(-300, 1000));
+                random.nextInt(1000) < nullsPerThousand ? null : amountUnit * random.nextLong(-300, 1000));
     }
 
     private int[] anyMembers(RandomGenerator random) {

@@ -14,6 +14,7 @@ public final class HugePages {
     private static final int READ_AND_WRITE = 0x3;
     private static final int PRIVATE_AND_ANONYMOUS = 0x22;
     private static final int MADV_HUGEPAGE = 14;
+    private static final int MADV_NOHUGEPAGE = 15;
     private static final long FAILED = -1;
 
     private HugePages() {}
@@ -41,6 +42,20 @@ public final class HugePages {
         Libc.call(Libc.MADVISE, pages, mapped, MADV_HUGEPAGE);
         return pages.reinterpret(mapped, arena, freed -> Libc.call(Libc.MUNMAP, freed, mapped))
                 .asSlice(-pages.address() & (PAGE_BYTES - 1), size);
+    }
+
+    /** As {@link #reserve}, for bytes that will all be used and never added to. A last page that would be mostly empty is not huge. */
+    public static MemorySegment reserveExactly(Arena arena, long size, int alignment) {
+        MemorySegment all = reserve(arena, size, 0, alignment);
+        if (takenExactly(size) < touched(size)) {
+            Libc.call(Libc.MADVISE, all.asSlice(size - size % PAGE_BYTES), PAGE_BYTES, MADV_NOHUGEPAGE);
+        }
+        return all;
+    }
+
+    /** What {@link #reserveExactly} takes. */
+    public static long takenExactly(long size) {
+        return size % PAGE_BYTES < PAGE_BYTES / 2 ? size : touched(size);
     }
 
     /** What so many of the first bytes of a reservation take. */
