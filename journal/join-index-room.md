@@ -12,7 +12,7 @@ A `RoomClaim` says what one join index would take and how much joins want it. `R
 | a further one | beside the others and the columns of the last minute, and its keys on the heap |
 | a further one by another column, with half the use of the busiest | beside the others. Columns give way |
 
-Use is counted in seconds that had a join, and fades over two minutes. Counting scans was rejected, since one query that waits for its index asks five times a second. A claim takes another's room once it has eight such seconds, and the other has a sixteenth of its use or has been idle for ten minutes. For the same column of another index, half a minute is enough. A factor of eight was tried first, and took the rows from an index that was still joined every ten seconds.
+Use is counted in seconds that had a join, and fades over two minutes. Counting scans was rejected, since one query that waits for its index asks five times a second. A claim takes another's room once it has eight such seconds, and the other has a sixteenth of its use or has been idle for ten minutes. For the same column of another index, half a minute is enough. Otherwise its joins must also have come [for as long as the other takes to build](bugs/930-a-quiet-spell-costs-the-join-index.md). A factor of eight was tried first, and took the rows from an index that was still joined every ten seconds.
 
 The tester's patch, which only asked whether an index could fit if the columns kept their guarantee, was not taken: one that just fitted would have starved them.
 
@@ -25,7 +25,7 @@ The tester's patch, which only asked whether an index could fit if the columns k
 | two listings on one layout | slots, pointers and running sums all belong to one listing |
 | **share the rows, and then inherit them** | chosen |
 
-Rows lie at the homes of their keys' ids, and ids belong to the larger index's column. So a join with any origin can read them by numbers as soon as that origin's numbers are learnt, for about 12 bytes a key. Once joins have turned to it, it takes the rows over, and lists them by its own classes. No row is copied.
+Rows lie at the homes of their keys' ids, and ids belong to the larger index's column. So a join with any origin can read them by numbers as soon as that origin's numbers are learnt, for about 12 bytes a key. Once joins have turned to it, and [if the rows suit it](bugs/901-two-dashboards-drop-the-join-index.md), it takes them over, and lists them by its own classes. No row is copied.
 
 Keys whose class differs in the new edition are *strays*, and get pointers as after a burst of changes. With over a fifth of them the rows are laid out afresh. Without room for that they are dropped and built again, which is a gap as before. Moving strays in waves would avoid it, but a first listing of a wholly shuffled origin has a cell for each key, about 16 bytes, just when the heap is shortest. That was not built.
 

@@ -39,13 +39,10 @@ record Precedence(
         boolean isIdle = demand.idleTicks() > ProjectionDemand.TICKS_UNTIL_IDLE;
         if (demand.learner == null) {
             return isIdle || wanted.learner != null;
-        } else if (wanted.learner == null) {
-            return isIdle;
-        } else if (demand.isLarge() && !wanted.hasRows()) {
-            // Joins are weighed against each other where room is granted.
-            return false;
         }
-        return isIdle || demand.isOrphan() || wanted.claim.supersedes(demand.claim);
+        boolean isReplaced = wanted.learner != null && (demand.isOrphan() || wanted.claim.supersedes(demand.claim));
+        // A large one outlasts a pause of its joins. One without rows is weighed against it where room is granted.
+        return demand.isLarge() ? isReplaced && wanted.isLarge() && wanted.hasRows() : isIdle || isReplaced;
     }
 
     private boolean evictLargest(Predicate<ProjectionDemand> mayGo) {

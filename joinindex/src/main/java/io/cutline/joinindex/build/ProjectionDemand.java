@@ -182,7 +182,14 @@ final class ProjectionDemand {
         this.builder = builder;
         wanted = new WantedColumns(workshop.cache());
         keeper = new ProjectionMaintainer(
-                workshop, index, key, wanted, learner, () -> evictFor.test(this), this::precedesColumns);
+                workshop,
+                index,
+                key,
+                wanted,
+                learner,
+                () -> evictFor.test(this),
+                this::precedesColumns,
+                () -> claim == null || claim.hasBeenJoinedForBuildOf(claim));
         followedAtNanos = workshop.nanoTime().getAsLong();
         firstAskedAtTick = workshop.tick();
         sufficedAtTick = firstAskedAtTick;
@@ -340,20 +347,29 @@ final class ProjectionDemand {
         }
         // Two origins that take turns are better off with rows of their own, where there is room.
         boolean isHeir = (!claim.isGranted() && claim.supersedes(owner.claim))
-                || (isEditionOf(owner) && (owner.isOrphan() || joinsAlone.get() >= JOINS_OF_HEIR));
+                || (isEditionOf(owner)
+                        && (owner.isOrphan() || (joinsAlone.get() >= JOINS_OF_HEIR && isSuitedBy(owner))));
         if (isHeir && !inheriting && !learner.isStarting() && !learner.isFull() && !(wasOwner && claim.isGranted())) {
             inheriting = true;
             drops.incrementAndGet();
         }
     }
 
-    /** Whether its origin looks like another copy of that one's, so that the rows lie about as it would have them. */
+    /** Whether its origin looks like another copy of that one's. */
     private boolean isEditionOf(ProjectionDemand other) {
         long keys = learner.order().keys();
         long otherKeys = other.learner.order().keys();
         return learner.origin().key().name().equals(other.learner.origin().key().name())
                 && keys <= 2 * otherKeys
                 && otherKeys <= 2 * keys;
+    }
+
+    /** Whether that one's rows lie about as it would have them. */
+    private boolean isSuitedBy(ProjectionDemand other) {
+        return other.keeper
+                .projection()
+                .filter(kept -> kept.slabs().homes().suit(learner.order()))
+                .isPresent();
     }
 
     private void inherit() {
@@ -374,7 +390,10 @@ final class ProjectionDemand {
 
     private void handOver(ProjectionDemand heir) {
         heir.claim.grant(precedesColumns() ? RoomClaim.Grant.BEFORE_COLUMNS : RoomClaim.Grant.BESIDE_COLUMNS);
-        keeper.handOver(heir.keeper);
+        // The heir must not keep this one's keys alive.
+        RoomClaim former = claim;
+        boolean wasOrphan = isOrphan();
+        keeper.handOver(heir.keeper, () -> wasOrphan || heir.claim.supersedes(former));
         lender = heir;
         wasOwner = true;
         claim.grant(RoomClaim.Grant.NONE);

@@ -79,6 +79,9 @@ final class ProjectionMaintainer {
     /** Whether the columns in use give way to it. */
     private final BooleanSupplier precedesColumns;
 
+    /** Whether scans have come for long enough to show which columns they no longer read. A pause shows nothing. */
+    private final BooleanSupplier knowsIdleColumns;
+
     private volatile Projection projection;
     private volatile NumberDirectory numbers;
     private volatile String problem;
@@ -88,6 +91,9 @@ final class ProjectionMaintainer {
 
     /** Until then its rows are another origin's, which may not suit this one at all. */
     private volatile long inheritedUntilTick;
+
+    /** Whether joins have left that other origin for good. */
+    private volatile BooleanSupplier isSoleHeir = () -> false;
 
     /** By step. One that fails does not hold up the others. */
     private final AtomicLongArray nextTryTicks = new AtomicLongArray(Step.values().length);
@@ -102,7 +108,8 @@ final class ProjectionMaintainer {
             WantedColumns wanted,
             KeyTranslator learner,
             BooleanSupplier evict,
-            BooleanSupplier precedesColumns) {
+            BooleanSupplier precedesColumns,
+            BooleanSupplier knowsIdleColumns) {
         this.workshop = workshop;
         this.index = index;
         this.key = key;
@@ -110,6 +117,7 @@ final class ProjectionMaintainer {
         this.learner = learner;
         this.evict = evict;
         this.precedesColumns = precedesColumns;
+        this.knowsIdleColumns = knowsIdleColumns;
         forgetNumbers();
     }
 
@@ -138,11 +146,13 @@ final class ProjectionMaintainer {
     }
 
     /** Gives its rows, if it has any, to one whose keys have the same ids. No work may be under way on either. */
-    synchronized void handOver(ProjectionMaintainer heir) {
+    synchronized void handOver(ProjectionMaintainer heir, BooleanSupplier isSoleHeir) {
         projection().ifPresent(kept -> {
             heir.wanted.inherit(wanted);
             heir.problem = null;
             heir.inheritedUntilTick = workshop.tick() + ProjectionDemand.TICKS_UNTIL_IDLE;
+            heir.isSoleHeir = isSoleHeir;
+            heir.layoutKeptUntilTick = 0;
             heir.replace(kept);
             projection = null;
         });
@@ -361,7 +371,9 @@ final class ProjectionMaintainer {
             replace(fresh);
             return true;
         } catch (NoRoomException e) {
-            if (workshop.tick() < inheritedUntilTick && projection().isPresent()) {
+            boolean isInherited =
+                    workshop.tick() < inheritedUntilTick && projection().isPresent();
+            if (isInherited && isSoleHeir.getAsBoolean()) {
                 LOG.info(
                         "A join index by {} is built again, since its new origin has other classes",
                         key.column().name());
@@ -369,7 +381,7 @@ final class ProjectionMaintainer {
                 replace(null);
                 throw e;
             }
-            layoutKeptUntilTick = workshop.tick() + TICKS_OF_KEPT_LAYOUT;
+            layoutKeptUntilTick = workshop.tick() + (isInherited ? TICKS_AFTER_FAILURE : TICKS_OF_KEPT_LAYOUT);
             if (sound(rows).isEmpty()) {
                 layoutKeptUntilTick = 0;
                 throw e;
@@ -473,7 +485,8 @@ final class ProjectionMaintainer {
             if (added.isEmpty() || kept.slabs().isClosed()) {
                 throw e;
             }
-            if (!wanted.forgetIdle(ProjectionDemand.TICKS_UNTIL_IDLE) && !findRoom(Step.BUILD)) {
+            boolean shed = knowsIdleColumns.getAsBoolean() && wanted.forgetIdle(ProjectionDemand.TICKS_UNTIL_IDLE);
+            if (!shed && !findRoom(Step.BUILD)) {
                 // The widest goes first, and the rest are tried again.
                 Stored widest = Collections.max(added, Comparator.comparing(Stored::isText));
                 warn("has no room for the column " + widest.field().column().name());

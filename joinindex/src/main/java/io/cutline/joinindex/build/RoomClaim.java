@@ -1,5 +1,6 @@
 package io.cutline.joinindex.build;
 
+import io.cutline.core.knob.Knob;
 import io.cutline.shard.column.SharedField;
 import io.cutline.shard.join.Origin;
 import io.cutline.shard.join.ProjectionState;
@@ -34,6 +35,8 @@ final class RoomClaim {
 
     private static final int TICKS_UNTIL_SUPERSEDED = 30;
 
+    private static final Knob ROWS_BUILT_PER_TICK = new Knob("room_claim.rows_built_per_tick", 1 << 20, 1 << 16);
+
     final UUID index;
     final SharedField key;
     final Origin origin;
@@ -49,6 +52,9 @@ final class RoomClaim {
     /** Counts the ticks in which a join has asked for it, and fades over some minutes. */
     private double use;
 
+    /** Counts the same since its last long pause, and does not fade. */
+    private volatile long joinedTicks;
+
     RoomClaim(Workshop workshop, UUID index, SharedField key, Origin origin) {
         this.workshop = workshop;
         this.index = index;
@@ -59,7 +65,9 @@ final class RoomClaim {
     void noteJoin() {
         if (joinedAtTick != workshop.tick()) {
             synchronized (this) {
-                use = use() + (joinedAtTick == workshop.tick() ? 0 : 1);
+                int more = joinedAtTick == workshop.tick() ? 0 : 1;
+                use = use() + more;
+                joinedTicks = (idleTicks() > ProjectionDemand.TICKS_UNTIL_IDLE ? 0 : joinedTicks) + more;
                 joinedAtTick = workshop.tick();
             }
         }
@@ -100,12 +108,21 @@ final class RoomClaim {
         return use() >= REGULAR_USE && 2 * use() >= other.use() && !key.column().equals(other.key.column());
     }
 
-    /** Whether joins have turned from the other to this one, as they do when the larger index is replaced. */
+    /**
+     * Whether joins have turned from the other to this one, as they do when the larger index is replaced. Otherwise the other's may only
+     * have paused, and would then wait for a whole build. So this one's must first have come for that long.
+     */
     boolean supersedes(RoomClaim other) {
         boolean isAlike = key.column().equals(other.key.column()) && !key.equals(other.key);
         return use() >= REGULAR_USE
+                && (isAlike || hasBeenJoinedForBuildOf(other))
                 && (use() > SUPERSEDING_FACTOR * (1 + other.use())
                         || other.idleTicks() > (isAlike ? TICKS_UNTIL_SUPERSEDED : ProjectionDemand.TICKS_UNTIL_IDLE));
+    }
+
+    /** Whether joins have come for it, with no long pause, in as many ticks as the other takes to build. */
+    boolean hasBeenJoinedForBuildOf(RoomClaim other) {
+        return joinedTicks >= Workshop.rowsOf(workshop.shardsOf(other.index, other.key)) / ROWS_BUILT_PER_TICK.value();
     }
 
     Grant grant() {

@@ -43,6 +43,9 @@ public final class Homes {
     private static final double MOST_SHARE_APART = 1 / 3.0;
     private static final int SLOTS_PER_WORN = 16;
 
+    /** Of the neighbours that share a class, one pair in this many must share another origin's, which may have a further column. */
+    private static final int NEIGHBOURS_PER_ALIKE = 4;
+
     private final int ordered;
     private final AddressTable homes;
     private final AtomicReferenceArray<Slots> slots;
@@ -368,6 +371,32 @@ public final class Homes {
         double apart = shareApart(order);
         leastApart = Math.min(leastApart, apart);
         return apart > leastApart + MOST_SHARE_APART;
+    }
+
+    /** A guess, from a sample, at whether the keys lie about as another origin's order would have them. Any thread may ask. */
+    public boolean suit(KeyOrder other) {
+        if (other.keys() < FEW_KEYS.value()) {
+            return true;
+        }
+        return other.classes()
+                .map(classes -> NEIGHBOURS_PER_ALIKE * neighboursAlike(classes)
+                        >= listing().map(own -> neighboursAlike(own.classes)).orElse(SAMPLED_NUMBERS))
+                .orElseGet(() -> shareApart(other) <= leastApart + MOST_SHARE_APART);
+    }
+
+    /** Of some pairs of neighbouring slots, how many have keys of one class. */
+    private int neighboursAlike(KeyClasses classes) {
+        int alike = 0;
+        for (int pair = 0; pair < SAMPLED_NUMBERS; pair++) {
+            long place = (long) pair * ordered;
+            Slots own = slots((int) (place / SAMPLED_NUMBERS));
+            int slot = (int) (place % SAMPLED_NUMBERS * own.size() / SAMPLED_NUMBERS);
+            if (slot + 1 < own.size() && own.id(slot) != KeyIds.NONE && own.id(slot + 1) != KeyIds.NONE) {
+                int ofClass = classes.classOf(own.id(slot));
+                alike += ofClass >= 0 && ofClass == classes.classOf(own.id(slot + 1)) ? 1 : 0;
+            }
+        }
+        return alike;
     }
 
     /** Of the numbers, about how many have their key far from that of the number before. */

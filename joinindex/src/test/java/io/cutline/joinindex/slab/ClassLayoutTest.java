@@ -250,6 +250,7 @@ class ClassLayoutTest {
             int[][] members = model.origin.asOf(model.origin.position());
             random.ints(2_000, 0, members.length).forEach(id -> members[id] = new int[] {random.nextInt(50)});
             model.origin = new PlainClasses(members, 50);
+            assertThat(model.slabs.homes().suit(model.order())).isTrue();
             model.follow(() -> {});
 
             assertThat(model.slabs.homes().isScatteredFor(model.order())).isFalse();
@@ -271,6 +272,7 @@ class ClassLayoutTest {
                             .mapToObj(id -> new int[] {id % 50})
                             .toArray(int[][]::new),
                     50);
+            assertThat(model.slabs.homes().suit(model.order())).isFalse();
             model.follow(() -> {});
 
             assertThat(model.slabs.homes().listing()).isEmpty();

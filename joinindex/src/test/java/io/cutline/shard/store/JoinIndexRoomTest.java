@@ -5,9 +5,16 @@ import static org.awaitility.Awaitility.await;
 
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Type;
+import io.cutline.core.data.Vector;
+import io.cutline.core.expr.Expr;
+import io.cutline.core.knob.Tuning;
 import io.cutline.core.memory.MemoryPool;
 import io.cutline.core.memory.MemoryUse;
 import io.cutline.core.settings.NodeSettings;
+import io.cutline.shard.ScanSpec;
+import io.cutline.shard.Scanner;
+import io.cutline.shard.Shard;
+import io.cutline.shard.ShardReader;
 import io.cutline.shard.ShardStore;
 import io.cutline.shard.column.CachedColumn;
 import io.cutline.shard.column.Codes;
@@ -24,6 +31,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.UUID;
@@ -111,6 +119,66 @@ class JoinIndexRoomTest {
     }
 
     @Test
+    void lookUpsByAnotherKeyAfterAQuietNightLeaveTheFirst() {
+        takeAllThatIsFree();
+        node.pass(3600);
+        Scanner scanner = node.store.scanner(
+                OneShard.INDEX,
+                new ScanSpec(
+                        OneShard.COLUMNS,
+                        Expr.TRUE,
+                        List.of(new ScanSpec.Terms(2, Vector.of(Type.BIGINT, List.of(3L, 4L)))),
+                        List.of(2)));
+        for (int second = 0; second < 20; second++) {
+            for (Shard shard : node.shards) {
+                try (ShardReader reader = Scans.open(shard, shard.maxSeqNo())) {
+                    List<List<Object>> rows = new ArrayList<>();
+                    scanner.scanAll(List.of(reader), Optional.empty(), batch -> rows.addAll(Scans.boxed(batch)));
+                    assertThat(rows).hasSize(2);
+                }
+            }
+            node.pass(1);
+        }
+
+        assertThat(ready()).containsExactly(node.origin.origin);
+    }
+
+    @Test
+    void oneJoinThatReadsAnotherColumnAfterAQuietNightLeavesTheUsualOnes() {
+        try (Tuning.Applied _ = buildIn(20)) {
+            takeAllThatIsFree();
+            takeBytes(LITTLE_BYTES / 2);
+            node.pass(3600);
+            var spec =
+                    new ScanSpec(List.of(Column.SHARD, OneShard.COLUMNS.get(1)), Expr.TRUE, List.of(), List.of(0, 1));
+            node.answers(new JoinCheck(spec, node.origin.draw(1, 1, IndexJoin.Match.PAIRS)));
+            node.pass(60);
+
+            work(1);
+        }
+    }
+
+    @Test
+    void joinsByAnotherKeyGetItsRoomOnlyOnceTheyHaveComeForAsLongAsItsBuildTakes() {
+        int secondsToBuild = 20;
+        try (Tuning.Applied _ = buildIn(secondsToBuild)) {
+            takeAllThatIsFree();
+            node.pass(700);
+            for (int second = 0; second < secondsToBuild - 5; second++) {
+                joinByOtherKey();
+                node.pass(1);
+            }
+            assertThat(ready()).containsExactly(node.origin.origin);
+
+            for (int second = 0; second < 10; second++) {
+                joinByOtherKey();
+                node.pass(1);
+            }
+            assertThat(ready()).doesNotContain(node.origin.origin);
+        }
+    }
+
+    @Test
     void joinsThatHaveTurnedToAnotherKeyGetItsRoom() {
         takeAllThatIsFree();
         node.pass(700);
@@ -148,6 +216,11 @@ class JoinIndexRoomTest {
 
         node.pass(31);
         assertThat(readiness.lackOfRoom(OneShard.INDEX, copy)).isEmpty();
+    }
+
+    /** As if the first join index took so many seconds to build. */
+    private static Tuning.Applied buildIn(int seconds) {
+        return Tuning.apply(Tuning.of(Map.of("room_claim.rows_built_per_tick", 2 * ROWS / seconds), _ -> false));
     }
 
     private void assertRefused() {

@@ -8,6 +8,7 @@ import io.cutline.core.data.Vector;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.Op;
+import io.cutline.core.knob.Tuning;
 import io.cutline.shard.join.IndexJoin;
 import io.cutline.shard.join.Origin;
 import io.cutline.shard.join.PlainOrigin;
@@ -16,6 +17,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -128,14 +130,66 @@ class ReplacedOriginTest {
             askFirst(node, joinWithSuccessor());
             for (PlainOrigin named : List.of(successor, node.origin, successor)) {
                 for (int second = 0; second < 6; second++) {
-                    for (int join = 0; join < 16; join++) {
-                        assertThat(node.answers(membersOf(named))).isTrue();
-                    }
-                    node.pass(1);
+                    joinForASecond(node, named, 16);
                 }
                 assertThat(ready(node)).containsExactly(named.origin);
             }
         }
+    }
+
+    @Test
+    void anOriginWhoseKeysLieInAnotherOrderTakesNothingInItsTurn() throws IOException {
+        successor.renumber(0, _ -> true);
+        successor.endOldEpochs();
+        try (Tuning.Applied _ = judgeSmallLayouts();
+                JoinedShards node = built("node", roomForOne())) {
+            askFirst(node, joinWithSuccessor());
+            for (PlainOrigin named : List.of(successor, node.origin, successor, node.origin)) {
+                for (int second = 0; second < 10; second++) {
+                    joinForASecond(node, named, 8);
+                    assertThat(ready(node)).containsExactly(node.origin.origin);
+                }
+            }
+        }
+    }
+
+    @Test
+    void anHeirDropsRowsThatDoNotSuitItOnlyOnceItHasSupersededTheirFormerOwner() throws IOException {
+        try (Tuning.Applied _ = judgeSmallLayouts();
+                JoinedShards node = built("node", roomForOne())) {
+            askFirst(node, joinWithSuccessor());
+            for (int second = 0; second < 6; second++) {
+                joinForASecond(node, successor, 16);
+            }
+            assertThat(ready(node)).containsExactly(successor.origin);
+
+            successor.renumber(0, _ -> true);
+            successor.endOldEpochs();
+            for (int second = 0; second < 10; second++) {
+                joinForASecond(node, successor, 1);
+                assertThat(ready(node)).containsExactly(successor.origin);
+            }
+
+            boolean wasDropped = false;
+            for (int second = 0; second < 120 && !wasDropped; second++) {
+                joinForASecond(node, successor, 1);
+                wasDropped = ready(node).isEmpty();
+            }
+            assertThat(wasDropped).isTrue();
+            node.pass(31);
+            node.awaitAnswer(membersOf(successor));
+        }
+    }
+
+    private static Tuning.Applied judgeSmallLayouts() {
+        return Tuning.apply(Tuning.of(Map.of("homes.few_keys", 8), _ -> false));
+    }
+
+    private static void joinForASecond(JoinedShards node, PlainOrigin named, int joins) {
+        for (int join = 0; join < joins; join++) {
+            assertThat(node.answers(membersOf(named))).isTrue();
+        }
+        node.pass(1);
     }
 
     /** A build needs more than what it leaves. This is the least that does, in steps of half a join index. */
