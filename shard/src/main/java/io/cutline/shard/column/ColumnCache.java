@@ -95,10 +95,10 @@ public final class ColumnCache {
     /** Dictionaries grow a word at a time, and the pool is told in {@link #trimFrom}, under {@link #trimming}. */
     private long recordedDictionaryBytes;
 
-    /** When moving columns off the heap last left it above its allowance, and at what size. Under {@link #trimming}. */
-    private long stuckAtTick = -1;
+    /** Under {@link #trimming}. */
+    private Stuck stuckMoving = Stuck.NEVER;
 
-    private long stuckAtBytes;
+    private volatile Stuck stuckRevoking = Stuck.NEVER;
 
     /** Whether columns have ever outgrown {@link #SPARE_SHARE}. For the thread that sweeps. */
     private boolean crowded;
@@ -109,6 +109,11 @@ public final class ColumnCache {
     private volatile long shortAtTick = -TICKS_OF_SHORTAGE;
 
     private record FieldName(UUID index, Column column) {}
+
+    /** When a pass over all columns last fell short of its goal, and at what size. */
+    private record Stuck(long tick, long bytes) {
+        static final Stuck NEVER = new Stuck(-1, 0);
+    }
 
     public ColumnCache(MemoryPool pool) {
         this(pool.child(MemoryUse.COLUMNS), pool.child(MemoryUse.OFF_HEAP_COLUMNS), new Turns(pool), Optional.empty());
@@ -540,10 +545,9 @@ public final class ColumnCache {
             long dictionaryBytes = dictionaryBytes();
             heap.record(dictionaryBytes - recordedDictionaryBytes);
             recordedDictionaryBytes = dictionaryBytes;
-            if (bytes() > mostBytes && columnBytes.get() > keptBytes() / 2 && !isStuck()) {
+            if (bytes() > mostBytes && columnBytes.get() > keptBytes() / 2 && !isStill(stuckMoving)) {
                 shrinkTo(mostBytes - allowance / 16, column -> column.moveOffHeap(offHeapCache));
-                stuckAtTick = hasLargeJoinIndex && bytes() > allowance ? tick() : -1;
-                stuckAtBytes = bytes();
+                stuckMoving = stuckIfAbove(allowance);
             }
             if (bytes() > allowance && !areColumnsFew()) {
                 evictTo(allowance - allowance / 16);
@@ -554,9 +558,13 @@ public final class ColumnCache {
         heap.makeRoom(0);
     }
 
-    /** A large join index can hold it above its allowance for good. To sort all columns for each small build would then move none. */
-    private boolean isStuck() {
-        return stuckAtTick == tick() && bytes() < stuckAtBytes + budgetBytes / 64;
+    /** A large join index can hold it there for good. To sort all columns for each small build or charge would then free nothing. */
+    private Stuck stuckIfAbove(long goalBytes) {
+        return hasLargeJoinIndex && bytes() > goalBytes ? new Stuck(tick(), bytes()) : Stuck.NEVER;
+    }
+
+    private boolean isStill(Stuck stuck) {
+        return stuck.tick() == tick() && bytes() < stuck.bytes() + budgetBytes / 64;
     }
 
     private void evictTo(long goalBytes) {
@@ -633,7 +641,11 @@ public final class ColumnCache {
 
     /** Dictionaries stay, and so do the small columns of memtables: every scan needs them, and a query can spill instead. */
     private void revoke(long bytes) {
-        shrinkTo(bytes() - bytes - budgetBytes / 64, column -> column.unlessBuilding(() -> takeOffHeap(column)));
+        if (!isStill(stuckRevoking)) {
+            long goalBytes = bytes() - bytes;
+            shrinkTo(goalBytes - budgetBytes / 64, column -> column.unlessBuilding(() -> takeOffHeap(column)));
+            stuckRevoking = stuckIfAbove(goalBytes);
+        }
     }
 
     private void takeOffHeap(CachedColumn column) {

@@ -6,6 +6,7 @@ import io.cutline.core.data.Column;
 import io.cutline.core.data.Type;
 import io.cutline.core.memory.MemoryPool;
 import io.cutline.core.memory.MemoryUse;
+import io.cutline.core.settings.NodeSettings;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -26,10 +27,12 @@ class ColumnShortageTest {
             .toList();
     private int loads;
     private int sorts;
+    private int looks;
 
     private final class Segment implements ColumnSource {
         @Override
         public int rows() {
+            looks++;
             return ROWS;
         }
 
@@ -68,6 +71,30 @@ class ColumnShortageTest {
         assertThat(loads).isEqualTo(SEGMENTS);
         assertThat(columns).anyMatch(CachedColumn::hasPostings);
         assertThat(cache.bytes()).isLessThanOrEqualTo(cache.budgetBytes());
+    }
+
+    @Test
+    void chargesThatItCanFreeNothingForDoNotEachLookAtEveryColumn() {
+        MemoryPool pool = MemoryPool.of(
+                new NodeSettings(Map.of("cutline.memory", "70%", "cutline.off_heap_memory", "64mb"), 1L << 30, 4));
+        ColumnCache full = new ColumnCache(pool);
+        full.noteJoinIndices(true);
+        SharedField amount = full.field(new UUID(1, 1), new Column("amount", Type.BIGINT));
+        for (int segment = 0; segment < 8; segment++) {
+            new CachedColumn(full, amount, new Segment()).codes(ROWS);
+        }
+        full.chargeProjections(full.budgetBytes());
+        var queries = pool.child(MemoryUse.QUERIES);
+
+        for (int second = 0; second < 2; second++) {
+            looks = 0;
+            assertThat(queries.makeRoom(queries.allowanceBytes())).isFalse();
+            assertThat(looks).isPositive();
+            looks = 0;
+            assertThat(queries.makeRoom(queries.allowanceBytes())).isFalse();
+            assertThat(looks).isZero();
+            full.advance();
+        }
     }
 
     @Test
