@@ -33,9 +33,6 @@ final class TopNPushdownRun {
     /** One common key that a Bloom filter passes by mistake could fill the list of candidates. So filters get room for more keys than are expected. */
     private static final int SPARE_KEYS = 1024;
 
-    /** So many rows place a bound to within about an eighth of the rows that it admits. */
-    private static final int SAMPLED_ROWS = 64;
-
     private final TopNPushdown candidates;
     private final PhysicalPlan physicalPlan;
     private final PhysicalPlan.Table table;
@@ -122,7 +119,7 @@ final class TopNPushdownRun {
 
     /** A try whose candidates a join index finds, in place of the sketches. Empty if none can. */
     private Optional<Boolean> answerByNumbers(TopNPushdown.Try attempt, Sink out) {
-        var sorted = new Pipeline(table.pipeline().source(), stepsOf(attempt));
+        var sorted = new Pipeline(table.pipeline().source(), List.of(sortOf(attempt)));
         return scans.choose(
                         physicalPlan,
                         attempt,
@@ -160,19 +157,21 @@ final class TopNPushdownRun {
         return Optional.ofNullable(collected.get());
     }
 
-    private List<Step> stepsOf(TopNPushdown.Try attempt) {
+    private Step.Sort sortOf(TopNPushdown.Try attempt) {
         Step.Sort sort = lastSort(table.pipeline());
-        return List.of(new Step.Sort(sort.types(), sort.keys(), attempt.rows()));
+        return new Step.Sort(sort.types(), sort.keys(), attempt.rows());
     }
 
     private boolean answer(TopNPushdown.Try attempt, Sink out) {
-        Step.Sort sort = lastSort(table.pipeline());
+        Step.Sort sort = sortOf(attempt);
+        var scan = (Pipeline.Scan) table.pipeline().source();
         try (HashBuilder best = new HashBuilder(sort.types(), List.of(), context)) {
-            Optional<Vector> bound = attempt.bloomFiltered() ? Optional.empty() : guessBound(sort, attempt.rows());
+            Optional<Vector> bound =
+                    attempt.bloomFiltered() ? Optional.empty() : SampledBound.of(scan, sort, scans, context);
             scans.run(
-                    (Pipeline.Scan) table.pipeline().source(),
+                    scan,
                     attempt.bloomFiltered() ? bloomPredicates : List.of(),
-                    stepsOf(attempt),
+                    List.of(sort),
                     context,
                     new Scans.Reader(0, bound.map(value -> new Expr.Literal(value.type(), value.get(0)))),
                     best);
@@ -197,34 +196,6 @@ final class TopNPushdownRun {
                 return true;
             }
             return false;
-        }
-    }
-
-    /**
-     * About where the best {@code rows} of all end, by the first key, from the best of a few shards. Without it, each node would send
-     * that many of its own. Documents are spread by a hash, so it is seldom far off, and if it is, only this try fails.
-     */
-    private Optional<Vector> guessBound(Step.Sort sort, long rows) {
-        var scan = (Pipeline.Scan) table.pipeline().source();
-        Optional<Pipeline.Shards> few = scans.fewShards(scan.index(), (double) SAMPLED_ROWS / rows);
-        if (few.isEmpty() || sort.keys().isEmpty() || scan.extent().isPresent()) {
-            return Optional.empty();
-        }
-        int wanted = (int) Math.ceilDiv(rows * (few.get().to() - few.get().from()), scans.shardsOf(scan.index()));
-        try (HashBuilder best = new HashBuilder(sort.types(), List.of(), context)) {
-            scans.run(
-                    new Pipeline.Scan(scan.index(), scan.spec(), scan.keys(), scan.estimate(), Optional.of(few.get())),
-                    List.of(),
-                    List.of(new Step.Sort(sort.types(), sort.keys(), wanted)),
-                    context,
-                    Scans.Reader.PLAIN,
-                    best);
-            return best.table() instanceof JoinTable listed && listed.rows().rows() == wanted
-                    ? Optional.of(listed.rows()
-                                    .slice(wanted - 1, wanted)
-                                    .column(sort.keys().getFirst().column()))
-                            .filter(last -> !last.isNull(0))
-                    : Optional.empty();
         }
     }
 
