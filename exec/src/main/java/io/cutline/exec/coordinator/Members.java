@@ -22,6 +22,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeSet;
 import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
@@ -173,6 +174,23 @@ record Members(Batch values, List<NumberSet> sets, int[] codeBases, Optional<Cla
 
     private static Batch tagged(Batch rows, long[] tags) {
         return new Batch(tags.length, Lists.concat(rows.columns(), List.of(new LongVector(Type.INTEGER, tags, null))));
+    }
+
+    /** The members at some places, which rise, with the values that it has for them. */
+    Members only(int[] places) {
+        int[] codes = codes();
+        int[] rows = Arrays.stream(places).map(place -> codes[place]).toArray();
+        List<NumberSet> picked = Lists.map(
+                numbersAt(places),
+                set -> NumberSet.of(
+                        set.extent(),
+                        set.numbers(),
+                        IntStream.range(0, set.size()).toArray()));
+        int[] bases = new int[picked.size()];
+        for (int set = 1; set < bases.length; set++) {
+            bases[set] = bases[set - 1] + picked.get(set - 1).size();
+        }
+        return new Members(values.gather(rows, rows.length), picked, bases);
     }
 
     /** The numbers at some places, which rise. There is a set for every shard. */

@@ -376,7 +376,7 @@ final class TopGroups {
         double bound = candidates.others() * MARGIN;
         RowCollector best = new RowCollector(context.memory());
         if (Double.isFinite(bound) && places.length > 0) {
-            sorted.run(List.of(sorted.fetch(all.numbersAt(places), context)), context, best);
+            sorted.run(List.of(all.only(places)), context, best);
         }
         return finishIfProved(best.drain(sort.types()), bound, places.length, all.size(), scans, context, out);
     }

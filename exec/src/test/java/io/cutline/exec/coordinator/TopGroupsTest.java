@@ -150,7 +150,11 @@ class TopGroupsTest {
                     assertThat(RandomPlansTest.comparable(TestCluster.rows(execution), plan))
                             .as("-Dseed=%d, plan %d", seed, i)
                             .isEqualTo(RandomPlansTest.comparable(new Reference(data).run(plan), plan));
-                    analyses.append(execution.analysis());
+                    String analysis = execution.analysis().toString();
+                    if (analysis.contains("the bounds ruled out")) {
+                        assertThat(analysis).as("labels are read once").doesNotContain("Another scan of suppliers");
+                    }
+                    analyses.append(analysis);
                 }
             }
             cluster.awaitIdle();
