@@ -33,6 +33,9 @@ public final class Slabs implements AutoCloseable {
     /** Running sums leave room to rewrite the largest slab, and at least one part in this many of what all projections take. */
     private static final int SPARE_SHARE = 32;
 
+    /** While cached columns are short, sums are dropped until one part in this many of the allowance is free. */
+    private static final int FREE_SHARE_IN_SHORTAGE = 8;
+
     private final Homes homes;
     private final ChildPool pool;
     private final ColumnCache cache;
@@ -559,8 +562,13 @@ public final class Slabs implements AutoCloseable {
         return written().allMatch(slab -> slab.run().hasLinks(links));
     }
 
-    private static Aids possible(Aids aids, Optional<Cells> cells) {
-        return cells.isPresent() ? aids : aids.withoutSums();
+    private Aids possible(Aids aids, Optional<Cells> cells) {
+        boolean givesWay = cache.isShort() && freeBytes() < pool.allowanceBytes() / FREE_SHARE_IN_SHORTAGE;
+        return cells.isPresent() && !givesWay ? aids : aids.withoutSums();
+    }
+
+    private long freeBytes() {
+        return pool.allowanceBytes() - pool.usedBytes();
     }
 
     /** Gives a slab's run these aids and no other links or sums. False if there is no room for them. */
@@ -603,7 +611,7 @@ public final class Slabs implements AutoCloseable {
     private long roomForSums() {
         long largest = written().mapToLong(slab -> slab.run().bytes()).max().orElse(0);
         long spare = Math.max(largest, pool.usedBytes() / SPARE_SHARE);
-        return cache.isShort() ? -1 : pool.allowanceBytes() - pool.usedBytes() - spare;
+        return cache.isShort() ? -1 : freeBytes() - spare;
     }
 
     public void dropSums() {

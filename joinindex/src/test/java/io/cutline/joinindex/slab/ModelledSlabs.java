@@ -63,10 +63,10 @@ final class ModelledSlabs implements AutoCloseable {
         }
     }
 
-    private final MemoryPool memory =
-            MemoryPool.withLimits(Map.of(MemoryUse.COLUMNS, 1L << 28, MemoryUse.PROJECTIONS, 1L << 28));
+    private final MemoryPool memory = MemoryPool.withLimits(
+            Map.of(MemoryUse.COLUMNS, 1L << 28, MemoryUse.OFF_HEAP_COLUMNS, 0L, MemoryUse.PROJECTIONS, 1L << 28));
     final ChildPool pool = memory.child(MemoryUse.PROJECTIONS);
-    private final ColumnCache cache = new ColumnCache(memory);
+    final ColumnCache cache = new ColumnCache(memory);
     private final Stored time = column("time");
     private final Stored amount = column("value");
     private final List<Stored> columns = List.of(time, amount);

@@ -2,10 +2,17 @@ package io.cutline.joinindex.slab;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutline.core.data.Column;
+import io.cutline.core.data.Type;
 import io.cutline.core.knob.Tuning;
+import io.cutline.shard.column.Codes;
+import io.cutline.shard.column.ColumnCache;
+import io.cutline.shard.column.ColumnSource;
+import io.cutline.shard.column.PartColumns;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.UUID;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -41,6 +48,54 @@ class RunningSumsTest {
             assertThat(model.slabs.have(model.aids)).isTrue();
             assertThat(sectionsUsed(model)).isPositive();
         }
+    }
+
+    @Test
+    void sumsGiveWayAtOnceWhileColumnsAreShortOnAFullNodeAndThenReturn() {
+        try (ModelledSlabs model = new ModelledSlabs(random, 400, 8, 4, 4000)) {
+            model.aid(() -> {});
+            loseColumnsInUse(model.cache);
+            assertThat(model.slabs.have(model.aids)).as("with room to spare").isTrue();
+
+            long others = fillAllBut(model, 17);
+            assertThat(model.slabs.have(model.aids)).isFalse();
+            model.aid(() -> {});
+            assertThat(sectionsUsed(model)).isZero();
+            assertThat(model.slabs.have(model.aids)).isTrue();
+
+            IntStream.range(0, 60).forEach(_ -> model.cache.advance());
+            model.aid(() -> {});
+            assertThat(sectionsUsed(model)).isPositive();
+            model.pool.release(others);
+        }
+    }
+
+    private static void loseColumnsInUse(ColumnCache cache) {
+        int rows = 1 << 18;
+        ColumnSource segment = new ColumnSource() {
+            @Override
+            public int rows() {
+                return rows;
+            }
+
+            @Override
+            public boolean isSealed() {
+                return true;
+            }
+
+            @Override
+            public boolean load(Column column, int upTo, Codes.Builder into) {
+                new SplittableRandom(0).longs(upTo - into.size()).forEach(into::add);
+                return true;
+            }
+        };
+        var field = cache.field(new UUID(2, 2), new Column("other", Type.BIGINT));
+        cache.chargeProjections(cache.budgetBytes());
+        for (int column = 0; column < 256 && !cache.isShort(); column++) {
+            new PartColumns(cache, segment).get(field).codes(rows);
+        }
+        cache.chargeProjections(-cache.budgetBytes());
+        assertThat(cache.isShort()).isTrue();
     }
 
     @Test
