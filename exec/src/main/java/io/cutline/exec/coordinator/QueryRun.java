@@ -341,8 +341,13 @@ final class QueryRun implements Execution, OutputBuffer.Owner, IdleHolder {
                 scans.totalLate();
             }
             Subqueries subqueries = new Subqueries(query, query.plan(), scans, memory, this::runnerFor);
+            PhysicalPlan first = planner.apply(subqueries);
+            // Planning has run any subqueries, which are not worth running again.
+            if (waiting != null && scans.reports().isEmpty()) {
+                WaitingRows.expect(first);
+            }
             PipelineRunner last = null;
-            for (PhysicalPlan next = planner.apply(subqueries); ; ) {
+            for (PhysicalPlan next = first; ; ) {
                 PipelineRunner runner = runnerFor(next);
                 if (last != null) {
                     runner.adopt(last);

@@ -3,6 +3,7 @@ package io.cutline.exec.coordinator;
 import io.cutline.core.data.Batch;
 import io.cutline.core.knob.Knob;
 import io.cutline.core.memory.Memory;
+import io.cutline.plan.physical.PhysicalPlan;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,12 +15,14 @@ import java.util.function.Supplier;
 /**
  * The rows of a query that runs on its reader's thread, which can take none until the run has ended. For that thread.
  *
- * <p>A run that is not brief after all starts over, unless that would repeat much work, such as a sort's. Then its rows may go to
+ * <p>A run whose plan expects many rows leaves for a thread of its own before it does any work. Any other that is not brief after all
+ * starts over, unless that would repeat much work, such as a sort's. Then its rows may go to
  * disk, and wait for as long again as the first one took.
  */
 final class WaitingRows {
     private static final Knob MOST_BYTES = new Knob("waiting_rows.most_bytes", 4 << 20, 256);
     private static final Knob MOST_REPEATED_MILLIS = new Knob("waiting_rows.most_repeated_millis", 200, 1);
+    private static final Knob MOST_EXPECTED_ROWS = new Knob("waiting_rows.most_expected_rows", 10_000, 4);
     private static final long LONGEST_NANOS = Duration.ofMillis(200).toNanos();
 
     /** A run with a quarter of the rows or of the time is brief. */
@@ -55,6 +58,13 @@ final class WaitingRows {
 
     static boolean isBrief(long bytes, long cpuNanos) {
         return bytes <= MOST_BYTES.value() / MARGIN && cpuNanos <= LONGEST_NANOS / MARGIN;
+    }
+
+    /** Before the plan runs. */
+    static void expect(PhysicalPlan plan) {
+        if (plan.rowsPassedOn() > (double) MOST_EXPECTED_ROWS.value()) {
+            throw new Outgrown();
+        }
     }
 
     /** @param bytes what they take as they are held, which for short text is a quarter of what its strings would */

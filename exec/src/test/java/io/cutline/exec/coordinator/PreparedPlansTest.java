@@ -251,6 +251,25 @@ class PreparedPlansTest {
     }
 
     @Test
+    void aBriefJoinThatIsExpectedToHaveManyRowsThisTimeRunsOnlyOnce() throws IOException {
+        start(60_000, 10);
+        Plan plan = Plans.join(Plan.Join.Kind.LEFT, below("left", 0), Plans.scan("right", 10));
+        try (var _ = Tuning.apply(Tuning.of(
+                        Map.of(
+                                "run_history.brief_runs",
+                                0,
+                                "waiting_rows.most_bytes",
+                                100_000,
+                                "waiting_rows.most_repeated_millis",
+                                Integer.MAX_VALUE),
+                        _ -> false));
+                Execution execution = cluster.engine("n0").start(query(plan, 60_000L))) {
+            assertThat(TestCluster.rows(execution)).hasSizeGreaterThanOrEqualTo(60_000);
+            assertThat(execution.stats().docsVisited()).containsEntry("left", 60_000L);
+        }
+    }
+
+    @Test
     void aRunOnItsReadersThreadCanBeCancelled() throws IOException {
         start(10, 100);
         try (var _ = Tuning.apply(Tuning.of(Map.of("run_history.brief_runs", 0), _ -> false));
