@@ -14,15 +14,15 @@ import io.cutline.exec.task.Traffic;
 import io.cutline.metadata.GroupInfo;
 import io.cutline.metadata.IndexInfo;
 import io.cutline.metadata.NodeHash;
+import io.cutline.plan.algebra.Lists;
 import io.cutline.plan.physical.Estimate;
 import io.cutline.plan.physical.PartitionedJoin;
 import io.cutline.plan.physical.PhysicalPlan;
 import io.cutline.plan.physical.Pipeline;
 import io.cutline.plan.physical.ShardCursor;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -65,7 +65,10 @@ final class JoinTasks {
     private final QueryControl control;
     private final Runnable beforeWaiting;
     private final boolean mayDivide;
-    private final List<String> analysis = new CopyOnWriteArrayList<>();
+    /** Each task's lines, in the order in which they were planned, whichever ends first. */
+    private final List<List<String>> analyses = new CopyOnWriteArrayList<>();
+
+    private int analysisLines;
     private volatile Execution.Stats stats = Execution.Stats.NONE;
 
     /** One task, as work for an exchange. */
@@ -76,6 +79,7 @@ final class JoinTasks {
         private final List<String> nodes;
         private final long mostBytes;
         private final Stragglers stragglers;
+        private final List<String> analysis = new CopyOnWriteArrayList<>();
         /** How often a chunk came from a later node than the first, which may not even have been asked. */
         private int movedChunks;
 
@@ -228,21 +232,23 @@ final class JoinTasks {
                 var route = new RemoteWork.Route(assignment.nodes, HEDGE_AFTER, LOST_AFTER);
                 var exchange =
                         coordinator.exchanges().open(assignment, route, wholeInput(partitionedJoin), context.memory());
+                analyses.add(assignment.analysis);
                 all.add(new Running(assignment, exchange));
                 exchange.start();
             }
-            Deque<Running> open = new ArrayDeque<>(all);
+            Map<Running, CompletableFuture<Void>> open = new LinkedHashMap<>();
+            all.forEach(task -> open.put(task, task.exchange.ready()));
             while (!open.isEmpty() && sink.wanted()) {
-                Running task = open.removeFirst();
+                Running task = takeFirstReady(open);
                 Optional<Answer<JoinTask.Reply>> chunk = control.await(task.exchange.next());
                 if (chunk.isPresent()) {
                     note(task.assignment, chunk.get());
                     feed(chunk.get().reply(), context, sink);
-                    open.add(task);
+                    open.put(task, task.exchange.ready());
                 } else if (!task.exchange.unread().isEmpty()) {
                     explain(
-                            task.assignment.name + ", meant for " + String.join(" or ", task.assignment.nodes)
-                                    + ", then here",
+                            task.assignment,
+                            ", meant for " + String.join(" or ", task.assignment.nodes) + ", then here",
                             List.of());
                     runHere.accept(task.assignment.from(task.exchange.unread()));
                 }
@@ -250,6 +256,17 @@ final class JoinTasks {
         } finally {
             all.forEach(this::close);
         }
+    }
+
+    /** So the rows of the quick tasks go on their way while the slow ones run. */
+    private Running takeFirstReady(Map<Running, CompletableFuture<Void>> open) {
+        control.await(CompletableFuture.anyOf(open.values().toArray(CompletableFuture<?>[]::new)));
+        Running first = open.keySet().stream()
+                .filter(task -> open.get(task).isDone())
+                .findFirst()
+                .orElseThrow();
+        open.remove(first);
+        return first;
     }
 
     private void close(Running task) {
@@ -290,6 +307,7 @@ final class JoinTasks {
         int shards = index.settings().shards();
         long mostBytes = coordinator.settings().queryMemoryBytes() / REPLY_SHARE / count;
         List<String> holders = holders(index);
+        boolean hasChoice = holders.size() > 2 * count;
         List<String> free = new ArrayList<>(holders);
         var stragglers = new Stragglers(count, coordinator.host().scheduler()::nanoTime);
         List<Assignment> tasks = new ArrayList<>();
@@ -300,13 +318,14 @@ final class JoinTasks {
                     : new Pipeline.Shards(shards * i / count, shards * (i + 1) / count);
             // Where a range lies on several nodes, coordinators choose different ones, or the same few would run every
             // task.
-            int home = byInput || holders.size() > 2 * count
+            int home = byInput || hasChoice
                     ? range.from()
                             + NodeHash.of(coordinator.self(), index.settings().shards()) % (range.to() - range.from())
                     : (range.from() + range.to()) / 2;
-            String node = index.groupOf(home).readers().stream()
-                    .filter(free::contains)
-                    .findFirst()
+            List<String> near = Lists.filter(index.groupOf(home).readers(), free::contains);
+            String node = (hasChoice
+                            ? coordinator.exchanges().quickestOf(near)
+                            : near.stream().findFirst())
                     .orElse(free.getFirst());
             free.remove(node);
             String standIn = holders.get((holders.indexOf(node) + 1) % holders.size());
@@ -333,13 +352,14 @@ final class JoinTasks {
         stats = stats.plus(reply.statsWithPages());
         List<String> tried = assignment.nodes.subList(0, assignment.nodes.indexOf(chunk.node()) + 1);
         assignment.movedChunks += tried.size() - 1;
-        explain(assignment.name + ", on " + String.join(", then ", tried) + ":", reply.analysis());
+        explain(assignment, ", on " + String.join(", then ", tried) + ":", reply.analysis());
     }
 
-    private void explain(String heading, List<String> lines) {
-        if (analysis.size() < MOST_ANALYSIS_LINES) {
-            analysis.add(heading);
-            lines.forEach(line -> analysis.add("    " + line));
+    private void explain(Assignment task, String where, List<String> lines) {
+        if (analysisLines < MOST_ANALYSIS_LINES) {
+            analysisLines += 1 + lines.size();
+            task.analysis.add(task.name + where);
+            task.analysis.addAll(Lists.map(lines, line -> "    " + line));
         }
     }
 
@@ -348,6 +368,6 @@ final class JoinTasks {
     }
 
     List<String> analysis() {
-        return analysis;
+        return analyses.stream().flatMap(List::stream).toList();
     }
 }

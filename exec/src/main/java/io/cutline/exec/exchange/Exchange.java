@@ -92,6 +92,7 @@ public final class Exchange<P> implements AutoCloseable {
 
     private volatile State state = State.STARTING;
     private Optional<CompletableFuture<Optional<P>>> reader = Optional.empty();
+    private Optional<CompletableFuture<Void>> watcher = Optional.empty();
     private Optional<Scheduler.Timer> retry = Optional.empty();
     /** Present once it is closed. */
     private Optional<CutlineException> failure = Optional.empty();
@@ -120,6 +121,16 @@ public final class Exchange<P> implements AutoCloseable {
             advance();
         });
         return page;
+    }
+
+    /** Completes once {@link #next} would not have to wait, for a reader of several exchanges. One call at a time, after {@link #start}. */
+    public CompletableFuture<Void> ready() {
+        CompletableFuture<Void> ready = new CompletableFuture<>();
+        serialExecutor.execute(() -> {
+            watcher = Optional.of(ready);
+            advance();
+        });
+        return ready;
     }
 
     /** Asks for no more pages, once some cursor has moved. Those on their way are still given, and then it ends. */
@@ -188,8 +199,12 @@ public final class Exchange<P> implements AutoCloseable {
             stage.revise(unfinished);
             endIfNothingIsLeft();
         }
-        if (reader.isPresent() && (state.isOver() || !pages.isEmpty())) {
-            answerReader();
+        if (state.isOver() || !pages.isEmpty()) {
+            watcher.ifPresent(ready -> ready.complete(null));
+            watcher = Optional.empty();
+            if (reader.isPresent()) {
+                answerReader();
+            }
         }
         if (!state.isOver()
                 && state != State.DRAINING
@@ -322,7 +337,7 @@ public final class Exchange<P> implements AutoCloseable {
         } else if (attempt.first) {
             exchanges.budget.earn(attempt.splits.getFirst().nodes());
             if (attempt.isSibling) {
-                siblings.answeredAfter(age(attempt));
+                siblings.answeredAfter(attempt, age(attempt));
             }
         }
         for (Split split : attempt.splits) {
@@ -356,6 +371,9 @@ public final class Exchange<P> implements AutoCloseable {
         if (loser.sentNanos - winner.sentNanos < 0) {
             loser.peer.delayed(loser.task.team(), age(loser));
             loser.task.beaten();
+            if (loser.isSibling) {
+                siblings.tookAtLeast(loser, age(loser));
+            }
             // A hedge leaves a small node before it is probed. One that is paused would never become suspect, and use
             // up the budget.
             if (exchanges.health.timings().areSparing()) {
@@ -444,7 +462,7 @@ public final class Exchange<P> implements AutoCloseable {
         boolean overdue = patience.isPresent()
                 && age(attempt)
                         >= (attempt.isSibling ? siblings.patienceNanos(patience.getAsLong()) : patience.getAsLong());
-        boolean mayProbe = attempt.peer.isWorthProbingAfter(age(attempt));
+        boolean mayProbe = attempt.peer.isWorthProbingAfter(age(attempt), exchanges.usualWait.nanos());
         if (mayProbe && overdue) {
             attempt.peer.probe();
         } else if (mayProbe) {

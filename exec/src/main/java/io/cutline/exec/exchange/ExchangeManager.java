@@ -141,6 +141,11 @@ public final class ExchangeManager {
         return new Exchange<>(this, new RemoteWorkStage<>(health, work, route, cursors), memory);
     }
 
+    /** The one of these that a scan of the caller's team would go to. */
+    public Optional<String> quickestOf(List<String> nodes) {
+        return new ReplicaSelector(this, Team.current(), 0, false).quickestOf(nodes);
+    }
+
     /** One that no node has used. */
     public UUID newScanId() {
         return new UUID(

@@ -4,10 +4,12 @@ import io.cutline.core.cpu.Team;
 import io.cutline.net.health.Peer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 
 /**
@@ -102,6 +104,14 @@ final class ReplicaSelector {
             all &= choose(choices.removeFirst(), left);
         }
         return all;
+    }
+
+    /** For work that is no split. Of equals it gives the first. */
+    Optional<String> quickestOf(List<String> nodes) {
+        return nodes.stream()
+                .map(this::candidate)
+                .min(Comparator.comparingDouble(candidate -> candidate.busyNanos))
+                .map(candidate -> candidate.node);
     }
 
     private Candidate candidate(String node) {

@@ -1,10 +1,13 @@
 package io.cutline.exec.exchange;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * The tasks that an exchange sends first, all at once. Where they are many, they tell how long this very scan takes, which may
  * be far from what is usual for its shape. So a heavy scan is not run twice, and a light one does not wait long for one node.
+ * They also tell slow machines from quick ones, whatever the scan weighs and however slow this node is.
  */
 final class Siblings {
     private static final int MANY = 8;
@@ -14,6 +17,11 @@ final class Siblings {
 
     private static final double LEAST_TIMES_MEDIAN = 1.5;
     private static final long SLACK_NANOS = Duration.ofMillis(10).toNanos();
+
+    private record Time(Attempt attempt, long nanos) {}
+
+    /** Those that wait for the median. */
+    private final List<Time> unjudged = new ArrayList<>();
 
     private int sent;
     private int answered;
@@ -25,11 +33,25 @@ final class Siblings {
         return answered == 0;
     }
 
-    void answeredAfter(long nanos) {
+    void answeredAfter(Attempt attempt, long nanos) {
         if (!areHalfDone()) {
             medianNanos = nanos;
         }
         answered++;
+        tookAtLeast(attempt, nanos);
+    }
+
+    /** Alone, for one that a hedge has overtaken. A relay's time is mostly that of its workers. */
+    void tookAtLeast(Attempt attempt, long nanos) {
+        if (sent >= MANY && !attempt.splits.getFirst().isRange()) {
+            unjudged.add(new Time(attempt, nanos));
+        }
+        if (areHalfDone()) {
+            for (Time time : unjudged) {
+                time.attempt.peer.paced((double) time.nanos / (double) Math.max(1, medianNanos));
+            }
+            unjudged.clear();
+        }
     }
 
     private boolean areHalfDone() {

@@ -16,11 +16,13 @@ import io.cutline.exec.Execution;
 import io.cutline.exec.spill.Spill;
 import io.cutline.exec.task.ScanRequest;
 import io.cutline.plan.logical.Plan;
+import io.cutline.plan.physical.Pipeline;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -164,6 +166,21 @@ class PartitionedJoinTest {
         start(64 << 20);
         cluster.network.stall((node, request) -> node.equals("n1") && request instanceof JoinTask);
         assertThat(tasksOf(JOIN, 18_000)).contains("Task 2 of 3 of stage 1, on n1, then n2:");
+    }
+
+    @Test
+    void theRowsOfTheOtherTasksDoNotWaitForTheFirst() throws IOException {
+        start(64 << 20);
+        cluster.network.stall((_, request) -> request instanceof JoinTask task
+                && task.physicalPlan().tables().getFirst().pipeline().source() instanceof Pipeline.Scan part
+                && part.extent().orElseThrow() instanceof Pipeline.Shards shards
+                && shards.has(0));
+        try (Execution execution = cluster.start("n3", JOIN)) {
+            assertThat(CompletableFuture.supplyAsync(execution::next, Thread::startVirtualThread))
+                    .succeedsWithin(Duration.ofMinutes(1))
+                    .matches(Optional::isPresent);
+            assertThat(execution.analysis()).noneMatch(line -> line.startsWith("Task 1 "));
+        }
     }
 
     @Test

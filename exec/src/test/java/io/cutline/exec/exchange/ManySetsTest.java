@@ -112,6 +112,52 @@ class ManySetsTest {
         });
     }
 
+    /** They are too little slower to be hedged, or for a queue's record of it to last. */
+    @Test
+    void twinsThatAreSomewhatSlowerAreSeldomAskedUntilTheyAreTheQuickerOnes() {
+        Seeds.run(3, seed -> {
+            SimulatedScans scans = warmCluster(seed);
+            scans.serviceTime = Duration.ofMillis(2);
+            nodes(0, 2).forEach(node -> scans.sim.network().slowDown(node, Duration.ofMillis(3)));
+            run(scans, 150);
+            scans.requestsByNode.clear();
+            run(scans, 100);
+            assertThat(scans.requestsByNode.get("n2")).isGreaterThanOrEqualTo(94);
+
+            scans.sim.network().heal();
+            scans.sim.network().slowDown("n2", Duration.ofMillis(3));
+            run(scans, 150);
+            scans.requestsByNode.clear();
+            run(scans, 100);
+            assertThat(scans.requestsByNode.getOrDefault("n2", 0)).isLessThanOrEqualTo(3);
+        });
+    }
+
+    @Test
+    void aTaskGoesToTheQuickestTwinThatAnswers() {
+        SimulatedScans scans = warmCluster(0);
+        ExchangeManager exchanges = scans.exchangesOf("coordinator");
+        scans.serviceTime = Duration.ofMillis(2);
+        scans.sim.network().slowDown("n0", Duration.ofMillis(8));
+        run(scans, 50);
+        String quickest = exchanges.quickestOf(nodes(0, 3)).orElseThrow();
+        assertThat(quickest).isNotEqualTo("n0");
+
+        scans.node(quickest).pause();
+        run(scans, 50);
+        assertThat(exchanges.quickestOf(nodes(0, 3)).orElseThrow()).isNotEqualTo(quickest);
+    }
+
+    /** Without paces these are 65 ms and 120 CPU-ms. */
+    @Test
+    void joinsKeepOffMachinesWhoseHostsAreCrowded() {
+        CrowdedSets cluster = new CrowdedSets(1, SETS, 40);
+        cluster.offer(300, 2);
+        CrowdedSets.Figures figures = cluster.offer(300, 3);
+        assertThat(figures.p50()).isLessThan(58);
+        assertThat(figures.coreMillis()).isLessThan(113);
+    }
+
     @Test
     void aNodeWithoutItsJoinIndexIsSeldomAsked() {
         SimulatedScans scans = warmCluster(0);

@@ -186,6 +186,10 @@ final class SimulatedScans {
                 .toList();
     }
 
+    ExchangeManager exchangesOf(String name) {
+        return dispatchers.get(name);
+    }
+
     SimNode node(String name) {
         return sim.node(name).orElseThrow();
     }

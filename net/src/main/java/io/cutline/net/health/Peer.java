@@ -123,6 +123,8 @@ public final class Peer {
     /** The part of its requests' time that they spent waiting for a core. */
     private final Delay queue;
 
+    private final Pace pace = new Pace();
+
     Peer(String node, Transport transport, Scheduler clock, Supplier<Timings> timings) {
         this.timings = timings;
         queue = new Delay(() -> timings.get().queueFade());
@@ -183,10 +185,12 @@ public final class Peer {
     /**
      * About how long one more request of this team would wait. A long wait is soon forgotten, or after an overload all callers would crowd the one replica
      * that they had heard well of. Among small nodes a short one lasts longer, since it tells a slow machine from a quick one.
+     * Among others the node's {@link Pace} tells that.
      */
     public synchronized double waitNanos(Team team, long nowNanos) {
         Load load = loadOf(team);
-        double lastingNanos = timings.get().areSparing() ? Math.min(queue.nanos(nowNanos), SHORT_WAIT_NANOS) : 0;
+        double lastingNanos =
+                timings.get().areSparing() ? Math.min(queue.nanos(nowNanos), SHORT_WAIT_NANOS) : pace.nanos(nowNanos);
         // A node has most of its open requests with itself, and cannot see those that others have with themselves. If
         // it counted its
         // own, equally busy nodes would swap their work.
@@ -260,6 +264,13 @@ public final class Peer {
     /** Notes time that was lost on a team's request to it. */
     public synchronized void delayed(Team team, long nanos) {
         delay(loadOf(team), nanos, clock.nanoTime());
+    }
+
+    /** Notes that it took so many times as long as the median of many nodes that were asked together. This node keeps no pace of itself. */
+    public synchronized void paced(double times) {
+        if (!node.equals(transport.self())) {
+            pace.record(times, clock.nanoTime());
+        }
     }
 
     private void delayAll(long nanos, long nowNanos) {
@@ -362,9 +373,13 @@ public final class Peer {
         return probesOwed > 0 || (probing && clock.nanoTime() - probedNanos > promptNanos());
     }
 
-    /** Whether a request of this age says anything about it. Behind a small node's queue it does not, and a probe would only join that. */
-    public synchronized boolean isWorthProbingAfter(long ageNanos) {
-        return !timings.get().areSparing() || ageNanos >= gapNanos();
+    /**
+     * Whether a request of this age says anything about it. Behind a queue it does not, and at a small node a probe would only join that.
+     *
+     * @param usualWaitNanos for a core, whichever node is asked
+     */
+    public synchronized boolean isWorthProbingAfter(long ageNanos, long usualWaitNanos) {
+        return ageNanos >= (timings.get().areSparing() ? gapNanos() : Math.min(usualWaitNanos, MOST_GAP_NANOS));
     }
 
     /** For anyone who is waiting for it, as often as they like. */
