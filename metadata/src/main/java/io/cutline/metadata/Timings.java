@@ -19,7 +19,6 @@ public enum Timings {
     /** More small nodes than this keep the metadata's leader busy, and would swamp its voters if they all called at once. */
     public static final int CROWD = 100;
 
-    private static final int FEW_GROUPS = 8;
     private static final int MOST_PATIENCE_MILLIS = 75;
 
     private static final Knob LEAST_GRACE_MILLIS = new Knob("gates.least_grace_millis", 10, 1);
@@ -90,7 +89,8 @@ public enum Timings {
      * sharing saves, and the less it adds to the wait. See journal/fewer-entries-and-wakes.md.
      */
     public static Duration patienceOfABulk(int groups) {
-        return Duration.ofMillis(Math.clamp(groups - (long) FEW_GROUPS, 0, MOST_PATIENCE_MILLIS));
+        // Steeply at first, while that is less than an entry may wait for the one before it anyway.
+        return Duration.ofMillis(Math.clamp(4 * (groups - 2L), 0, Math.clamp(groups, 20, MOST_PATIENCE_MILLIS)));
     }
 
     /** How long news of a commit waits for an entry to travel with. That is longer than entries are spaced, and cuts lag by more. */

@@ -2,11 +2,13 @@ package io.cutline.cluster.data;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutline.metadata.Timings;
 import io.cutline.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class BatcherTest {
@@ -91,6 +93,14 @@ class BatcherTest {
         answers.getLast().complete(List.of(1));
         batcher.add("e", 1, PATIENCE);
         assertThat(sent).hasSize(5);
+    }
+
+    @Test
+    void aBulksPatienceGrowsWithItsGroupsAndNewsOfACommitOutwaitsIt() {
+        assertThat(IntStream.of(0, 1, 2, 3, 7, 20, 26, 112)
+                        .mapToObj(groups -> Timings.patienceOfABulk(groups).toMillis()))
+                .containsExactly(0L, 0L, 0L, 4L, 20L, 20L, 26L, 75L);
+        assertThat(Timings.DEFAULT.commitLinger()).isGreaterThan(Timings.patienceOfABulk(Integer.MAX_VALUE));
     }
 
     private void overlapPatiently() {

@@ -87,7 +87,7 @@ class ResendSimulationTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"7, 100, 202", "100, 30, 45"})
+    @CsvSource({"1, 100, 202", "100, 30, 45"})
     void bulksThatGoToManyGroupsShareFewerEntries(int otherGroups, int fewest, int most) {
         WriteStory story = new WriteStory(folder, 1, false, List.of(), CROWD);
         story.portion = new Portion(0.5, otherGroups);
