@@ -32,9 +32,16 @@ final class ClassTries {
     private final Cache<Kind, Declines> declined =
             CacheBuilder.newBuilder().maximumSize(MOST_KINDS).build();
     private final LongSupplier nanoTime;
+    private final int mostDoublings;
 
     ClassTries(LongSupplier nanoTime) {
+        this(nanoTime, MOST_DOUBLINGS);
+    }
+
+    /** @param mostDoublings of the first pause */
+    ClassTries(LongSupplier nanoTime, int mostDoublings) {
         this.nanoTime = nanoTime;
+        this.mostDoublings = mostDoublings;
     }
 
     /** How many joins this one would speak for, or 0 if it should not try. */
@@ -58,7 +65,7 @@ final class ClassTries {
 
     /** Each pause is twice as long as the one before. */
     private void pause(Declines declines) {
-        int doublings = Math.min(MOST_DOUBLINGS, declines.count++ - FREE_DECLINES);
+        int doublings = Math.min(mostDoublings, declines.count++ - FREE_DECLINES);
         declines.untilNanos = nanoTime.getAsLong() + (FIRST_PAUSE_NANOS << doublings);
     }
 

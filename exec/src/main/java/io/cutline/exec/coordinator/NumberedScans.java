@@ -55,6 +55,7 @@ final class NumberedScans {
     /** After a decline, says whether it was of classes. The next try then goes by numbers. */
     boolean giveUpClasses() {
         byClasses.forEach(scans.coordinator().tries().classes()::noteDeclined);
+        byClasses.forEach(scans.coordinator().summaries()::noteDeclined);
         boolean any = !byClasses.isEmpty();
         byClasses.clear();
         mayTryClasses &= !any;
@@ -64,6 +65,7 @@ final class NumberedScans {
     /** After a try that no node has declined. */
     void markServed() {
         byClasses.forEach(scans.coordinator().tries().classes()::noteServed);
+        byClasses.forEach(scans.coordinator().summaries()::noteServed);
         scans.coordinator().counters().byClasses().increment(byClasses.isEmpty() ? 0 : 1);
     }
 
@@ -104,6 +106,17 @@ final class NumberedScans {
                 origin.spec().columns(),
                 origin.spec().output());
         int demand = demandOf(kind);
+        Optional<Members> fromSummary = demand == 0
+                ? Optional.empty()
+                : scans.coordinator()
+                        .summaries()
+                        .select(scans, kind, origin, key)
+                        .flatMap(selected ->
+                                take(selected, new ClassMembers(scans, origin, expectedSize, demand), shown, context));
+        if (fromSummary.isPresent()) {
+            byClasses.add(kind);
+            return fromSummary.get();
+        }
         // Some shards may have answered by numbers only because others were still waiting for their first.
         for (int tries = demand > 0 ? 2 : 0; tries > 0; tries--) {
             var asked = new ByNumbers.Select(key, Optional.empty(), true);
@@ -126,6 +139,23 @@ final class NumberedScans {
                     .forEach(ScanReport::decline);
         }
         return select(origin, new ByNumbers.Select(key, Optional.empty(), false), shown, context);
+    }
+
+    /** Accounts for a holder's answer as for the scan that it stands for. */
+    private Optional<Members> take(
+            SummaryClient.Selected selected, ClassMembers members, Pipeline shown, Context context) {
+        if (!context.memory().part().trySet(selected.classes().sizeInBytes())) {
+            return Optional.empty();
+        }
+        Optional<Members> made = members.of(List.of(new Selection(selected.classes())));
+        if (made.isPresent()) {
+            var report =
+                    new ScanReport((Pipeline.Scan) shown.source(), new StageSplit(List.of(), shown.steps()), List.of());
+            report.tookOneRequest(selected.traffic());
+            scans.noteScan(members.origin());
+            scans.reports().add(remember(report));
+        }
+        return made;
     }
 
     /** As {@link ClassTries#demandOf}. */

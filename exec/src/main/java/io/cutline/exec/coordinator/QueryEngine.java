@@ -119,11 +119,14 @@ public final class QueryEngine implements Engine, AutoCloseable {
         Questions questions = new Questions(host.transport(), exchanges, memory);
         Locator locator = new Locator(host.transport(), host.store().joinIndices(), questions);
         locator.serve(cpu.executor(Priority.NORMAL));
+        var summaryRound = new SummaryRound(host.catalog(), exchanges, worker, accounts);
+        new SummaryHolder(host, summaryRound, cpu, accounts, pool.child(MemoryUse.PLANS)).serve();
         coordinator = new Coordinator(
                 host,
                 settings,
                 exchanges,
                 locator,
+                new SummaryClient(host),
                 new NumberTries(),
                 worker,
                 new SampleCache(pool.child(MemoryUse.PLANS)),

@@ -53,6 +53,12 @@ final class ScanReport {
         endNanos = System.nanoTime();
     }
 
+    /** In place of all the above, for a scan that was over before it was reported. */
+    void tookOneRequest(Traffic total) {
+        traffic = () -> total;
+        endNanos = startNanos + total.slowest().nanos();
+    }
+
     void decline() {
         declined = true;
         ended();

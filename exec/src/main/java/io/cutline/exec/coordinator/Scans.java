@@ -235,6 +235,11 @@ final class Scans implements PhysicalPlanner.Counts {
         return estimate(scan.index(), new ScanSpec(scan.columns(), scan.filter(), List.of(), scan.output()));
     }
 
+    /** A task of a divided join was planned on another node. */
+    void noteScan(Pipeline.Scan scan) {
+        scan.estimate().ifPresent(size -> noteScan(indexOf(scan), size.documents()));
+    }
+
     private void noteScan(IndexInfo index, double count) {
         noteDocuments(index.name(), count);
         if (CpuScheduler.inheritedPriority() != Priority.BACKGROUND) {
@@ -314,8 +319,7 @@ final class Scans implements PhysicalPlanner.Counts {
             Context context,
             Reader reader,
             Sink out) {
-        // A task of a divided join was planned on another node.
-        scan.estimate().ifPresent(size -> noteScan(indexOf(scan), size.documents()));
+        noteScan(scan);
         new ScanRun(this, scan, steps, context, reader).run(bloomPredicates, out);
     }
 
@@ -416,6 +420,10 @@ final class Scans implements PhysicalPlanner.Counts {
 
     Coordinator coordinator() {
         return coordinator;
+    }
+
+    QueryControl control() {
+        return control;
     }
 
     Engine.Query query() {

@@ -7,6 +7,7 @@ import io.cutline.core.wire.Since;
 import io.cutline.core.wire.Tag;
 import io.cutline.plan.physical.Pipeline;
 import io.cutline.shard.join.IndexJoin;
+import io.cutline.shard.numbering.ClassShape;
 import java.util.List;
 import java.util.Optional;
 
@@ -20,12 +21,21 @@ public sealed interface ByNumbers {
      *
      * @param only if present, any other shard gives an empty set, which tells workers of its numbering
      * @param takesClasses whether a node may give the rows as classes instead, where it can
+     * @param summarized if there are any, a node gives the summary for these shapes instead, where it can
      */
     @Tag(0)
     record Select(
             Column key,
             Optional<Pipeline.Shards> only,
-            @Since(9) @Added(tag = 0) boolean takesClasses) implements ByNumbers {
+            @Since(9) @Added(tag = 0) boolean takesClasses,
+
+            @Since(value = 10, early = true) @Added(tag = 1, skippable = true)
+            List<ClassShape> summarized)
+            implements ByNumbers {
+        public Select(Column key, Optional<Pipeline.Shards> only, boolean takesClasses) {
+            this(key, only, takesClasses, List.of());
+        }
+
         @Override
         public long size() {
             return 0;

@@ -6,6 +6,7 @@ import io.cutline.core.wire.Added;
 import io.cutline.core.wire.Tag;
 import io.cutline.plan.physical.ShardCursor;
 import io.cutline.shard.numbering.ClassSelection;
+import io.cutline.shard.numbering.ClassSummary;
 import io.cutline.shard.numbering.NumberSet;
 import io.cutline.shard.numbering.Selection;
 import java.util.List;
@@ -51,6 +52,7 @@ public sealed interface ScanReply {
         public static long bytesOf(Selection selection) {
             return selection.values().sizeInBytes()
                     + selection.classes().map(ClassSelection::sizeInBytes).orElse(0L)
+                    + selection.summary().map(ClassSummary::sizeInBytes).orElse(0L)
                     + selection.sets().stream()
                             .mapToLong(NumberSet::sizeInBytes)
                             .sum();

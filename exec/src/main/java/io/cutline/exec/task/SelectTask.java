@@ -10,6 +10,7 @@ import io.cutline.core.memory.MemoryAccount;
 import io.cutline.plan.algebra.Lists;
 import io.cutline.shard.ShardReader;
 import io.cutline.shard.join.Readiness;
+import io.cutline.shard.numbering.ClassSummary;
 import io.cutline.shard.numbering.Extent;
 import io.cutline.shard.numbering.NumberScanner;
 import io.cutline.shard.numbering.NumberSet;
@@ -70,16 +71,11 @@ final class SelectTask extends NumbersTask {
         } else {
             var select = (ByNumbers.Select) asked;
             NumberScanner scanner = fragment.numberScanner(select.key());
-            if (select.takesClasses() && !shards.isEmpty()) {
-                Optional<Selection> classes = scanner.selectClasses(
-                                new ShardBatch(shards).readers(),
-                                fragment.fragment().target().shards(),
-                                account)
-                        .map(Selection::new);
-                if (classes.isPresent()) {
-                    long size = ScanReply.Rows.bytesOf(classes.get());
-                    return new Outcome(List.of(), List.of(classes.get()), size, List.of(), List.of(), 0);
-                }
+            Optional<Selection> classes =
+                    shards.isEmpty() ? Optional.empty() : byClasses(select, scanner, shards, account);
+            if (classes.isPresent()) {
+                long size = ScanReply.Rows.bytesOf(classes.get());
+                return new Outcome(List.of(), List.of(classes.get()), size, List.of(), List.of(), 0);
             }
             Map<Boolean, List<Readers.Position>> wanted = select.only()
                     .map(only -> shards.stream()
@@ -94,6 +90,22 @@ final class SelectTask extends NumbersTask {
             awaitFirstNumbers(select.key());
         }
         return new Outcome(List.of(), selections, bytes, rest, declined, visited);
+    }
+
+    /** Empty unless classes or their summary are wanted, and all these shards can give them. */
+    private Optional<Selection> byClasses(
+            ByNumbers.Select select, NumberScanner scanner, List<Readers.Position> shards, MemoryAccount account) {
+        int indexShards = fragment.fragment().target().shards();
+        if (!select.summarized().isEmpty()) {
+            Optional<ClassSummary> summary = fragment.numberings()
+                    .summarize(new ShardBatch(shards).readers(), indexShards, select.key(), select.summarized());
+            summary.ifPresent(some -> account.add(some.sizeInBytes()));
+            return summary.map(Selection::new);
+        }
+        return select.takesClasses()
+                ? scanner.selectClasses(new ShardBatch(shards).readers(), indexShards, account)
+                        .map(Selection::new)
+                : Optional.empty();
     }
 
     /** Has the shards that are being numbered asked again in a moment. A join by keys would take their cores, and their heap. */

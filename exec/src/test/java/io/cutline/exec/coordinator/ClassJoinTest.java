@@ -13,8 +13,11 @@ import io.cutline.core.expr.Op;
 import io.cutline.core.expr.SortKey;
 import io.cutline.core.knob.Tuning;
 import io.cutline.core.memory.MemoryAccount;
+import io.cutline.core.rpc.NoReply;
 import io.cutline.exec.Execution;
 import io.cutline.exec.exchange.Branching;
+import io.cutline.exec.task.ScanRequest;
+import io.cutline.net.health.Peer;
 import io.cutline.plan.logical.Plan;
 import io.cutline.plan.logical.Plan.Join.Kind;
 import io.cutline.shard.ProjectionMode;
@@ -34,8 +37,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Random;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
@@ -157,9 +163,13 @@ class ClassJoinTest {
 
     /** Gives its analysis. */
     private String check(Plan plan) {
+        return check(TestCluster.NODES.get(random.nextInt(4)), plan);
+    }
+
+    private String check(String node, Plan plan) {
         Map<String, List<List<Object>>> data = new HashMap<>();
         rows.forEach((index, byId) -> data.put(index, List.copyOf(byId.values())));
-        try (Execution execution = cluster.start(TestCluster.NODES.get(random.nextInt(4)), plan)) {
+        try (Execution execution = cluster.start(node, plan)) {
             List<List<Object>> given = TestCluster.rows(execution);
             String analysis = String.join("\n", execution.analysis());
             assertThat(RandomPlansTest.comparable(given, plan))
@@ -189,6 +199,124 @@ class ClassJoinTest {
         }
         assertThat(IntStream.of(byClasses)).doesNotContain(0);
         cluster.awaitIdle();
+    }
+
+    private static Tuning.Applied withSummaries() {
+        return Tuning.apply(Tuning.of(Map.of("summary_client.least_sets", 1), _ -> false));
+    }
+
+    /** Fills with the holders' answers that have classes, and with the nodes that gave them. */
+    private Queue<TestNetwork.Call> watchHolders() {
+        Queue<TestNetwork.Call> calls = new ConcurrentLinkedQueue<>();
+        cluster.network.watchCalls(call -> {
+            if (call.reply() instanceof SummaryHolder.Answer answer
+                    && answer.classes().isPresent()) {
+                calls.add(call);
+            }
+        });
+        return calls;
+    }
+
+    @ParameterizedTest(name = "fan-out {0}")
+    @CsvSource({"0", "2"})
+    void everyShapeGivesTheReferencesRowsFromSummaries(int fanOut) throws IOException {
+        try (Tuning.Applied _ = withSummaries()) {
+            start(
+                    TestCluster.SETTINGS
+                            .with(KeyNumbering.ON)
+                            .with(fanOut == 0 ? Branching.FLAT : new Branching(1, fanOut)),
+                    (_, store) -> store.joinIndices());
+            Queue<TestNetwork.Call> answered = watchHolders();
+            for (int i = 0; i < 35; i++) {
+                for (int atThisCut = 0; atThisCut < 4; atThisCut++) {
+                    check("n3", ofShape(i % 7));
+                }
+                change(i % 3 == 0 ? "buyers" : "sellers", random.ints(i % 20 == 0 ? 60 : 5, 0, KEYS + 30));
+            }
+            assertThat(answered).anyMatch(call -> ((SummaryHolder.Answer) call.reply()).shared());
+            cluster.awaitIdle();
+        }
+    }
+
+    /** Runs joins until a holder has served one from a summary that it had already, and gives that holder. */
+    private String awaitSharedSummary() {
+        Queue<TestNetwork.Call> answered = watchHolders();
+        LongAdder scans = new LongAdder();
+        cluster.network.watchRequests((_, request) -> scans.add(isScanOfSellers(request) ? 1 : 0));
+        while (true) {
+            answered.clear();
+            scans.reset();
+            String analysis = check("n3", fromSomeGrade());
+            if (answered.size() == 1 && ((SummaryHolder.Answer) answered.peek().reply()).shared() && scans.sum() == 0) {
+                assertThat(analysis).contains("as classes", "Requests: 1,");
+                return answered.peek().to();
+            }
+        }
+    }
+
+    private Plan fromSomeGrade() {
+        return totals(Plans.join(Kind.INNER, ALL_FACTS, sellersFromGrade(random.nextLong(1, 5))), 4);
+    }
+
+    private boolean isScanOfSellers(Object request) {
+        long[] seqNos = cluster.cut().seqNos(cluster.indices().get("sellers"));
+        return request instanceof ScanRequest scan
+                && scan.cursors().stream().allMatch(cursor -> cursor.cutSeqNo() == seqNos[cursor.shard()]);
+    }
+
+    @Test
+    void aSecondJoinAtOneCutAsksNoOriginAndTheNextCutHasItsNewValues() throws IOException {
+        try (Tuning.Applied _ = withSummaries()) {
+            start(TestCluster.SETTINGS.with(KeyNumbering.ON), (_, store) -> store.joinIndices());
+            awaitSharedSummary();
+            rows.get("sellers").put(0, List.of("k0", "new land", 77L));
+            rows.get("sellers").remove(1);
+            cluster.write(
+                    "sellers",
+                    List.of(
+                            cluster.put("sellers", "d0", rows.get("sellers").get(0)),
+                            new Write.Delete("d1", Optional.empty())));
+
+            awaitSharedSummary();
+            cluster.awaitIdle();
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true", "false"})
+    void anotherHolderStandsInForOneThatIsLost(boolean killed) throws IOException {
+        try (Tuning.Applied _ = withSummaries()) {
+            start(TestCluster.SETTINGS.with(KeyNumbering.ON), (_, store) -> store.joinIndices());
+            String holder = awaitSharedSummary();
+            change("sellers", random.ints(5, 0, KEYS));
+            if (killed) {
+                cluster.network.kill(holder);
+            } else {
+                cluster.network.silence(holder);
+            }
+
+            assertThat(awaitSharedSummary()).isNotEqualTo(holder);
+        }
+    }
+
+    /** As a node of an earlier build does. */
+    @Test
+    void holdersThatRefuseAreNotTakenForLost() throws IOException {
+        try (Tuning.Applied _ = withSummaries()) {
+            start(TestCluster.SETTINGS.with(KeyNumbering.ON), (_, store) -> store.joinIndices());
+            LongAdder refused = new LongAdder();
+            TestCluster.NODES.forEach(node -> cluster.transport(node).serve(SummaryHolder.SELECT, (_, _) -> {
+                refused.increment();
+                return CompletableFuture.failedFuture(new NoReply(node, "it is not ready"));
+            }));
+            for (int i = 0; i < 5; i++) {
+                assertThat(check("n3", fromSomeGrade())).contains("as classes");
+            }
+
+            assertThat(refused.sum()).isPositive();
+            assertThat(TestCluster.NODES)
+                    .allMatch(node -> cluster.join("n3").health().peer(node).hasBeenWellFor(Peer.PROBATION));
+        }
     }
 
     /** A small index gets running sums, bounds and several slabs only with its knobs turned so. */

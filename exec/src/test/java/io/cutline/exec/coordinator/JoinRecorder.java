@@ -10,6 +10,7 @@ import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.Op;
 import io.cutline.core.expr.SortKey;
+import io.cutline.core.knob.Tuning;
 import io.cutline.exec.Execution;
 import io.cutline.exec.exchange.Branching;
 import io.cutline.exec.exchange.Relay;
@@ -87,6 +88,8 @@ final class JoinRecorder {
 
     /** The arguments say how many joins warm it up, and how many are printed. */
     static void main(String[] arguments) throws IOException {
+        // A replay knows only scans, so each join asks its origins itself.
+        var _ = Tuning.apply(Tuning.of(Map.of("summary_client.least_sets", Integer.MAX_VALUE), _ -> false));
         Path folder = Files.createTempDirectory("joins");
         JoinRecorder recorder = new JoinRecorder(folder);
         recorder.load();

@@ -28,9 +28,14 @@ import io.cutline.shard.numbering.ClassChanges;
 import io.cutline.shard.numbering.ClassPage;
 import io.cutline.shard.numbering.ClassSelection;
 import io.cutline.shard.numbering.ClassSet;
+import io.cutline.shard.numbering.ClassShape;
+import io.cutline.shard.numbering.ClassSummary;
 import io.cutline.shard.numbering.ClassUnion;
 import io.cutline.shard.numbering.Extent;
+import io.cutline.shard.numbering.MergedSummary;
+import io.cutline.shard.numbering.NumberScanner;
 import io.cutline.shard.numbering.NumberingName;
+import io.cutline.shard.numbering.Numberings;
 import io.cutline.shard.numbering.PassingClasses;
 import io.cutline.simulation.Seeds;
 import java.io.IOException;
@@ -46,15 +51,17 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Origins and a worker agree on the members of class sets. Each call goes to any replica, which may lag, have restarted or be in another
@@ -81,16 +88,16 @@ class ClassAgreementTest {
 
     private record Condition(Expr expr, Predicate<List<Object>> plain) {}
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aSetStandsForExactlyTheRowsThatPassAtItsCut(boolean tight, @TempDir Path root) {
+    @ParameterizedTest(name = "tight {0}, from summaries {1}")
+    @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+    void aSetStandsForExactlyTheRowsThatPassAtItsCut(boolean tight, boolean fromSummaries, @TempDir Path root) {
         Multiset<Event> events = ConcurrentHashMultiset.create();
         Map<String, Integer> knobs = Map.of(
                 "origin_classes.most_writes", 30, "class_feed.page_numbers", 40, "table_poller.most_logged", 300);
         try (var _ = Tuning.apply(Tuning.of(tight ? knobs : Map.of(), _ -> false))) {
             Seeds.run(6, 12, seed -> {
                 try {
-                    new Story(seed, root.resolve("seed" + seed), events).run();
+                    new Story(seed, fromSummaries, root.resolve("seed" + seed), events).run();
                 } catch (IOException e) {
                     throw new UncheckedIOException(e);
                 }
@@ -102,6 +109,7 @@ class ClassAgreementTest {
 
     private static final class Story implements ClassFollower.Host, ClassSource {
         private final RandomGenerator random;
+        private final boolean fromSummaries;
         private final Path root;
         private final Multiset<Event> events;
         private final ClassOrigin origin;
@@ -122,7 +130,8 @@ class ClassAgreementTest {
         private int lostPercent = 10;
         private boolean afterBurst;
 
-        Story(long seed, Path root, Multiset<Event> events) throws IOException {
+        Story(long seed, boolean fromSummaries, Path root, Multiset<Event> events) throws IOException {
+            this.fromSummaries = fromSummaries;
             this.root = root;
             this.events = events;
             random = new SplittableRandom(seed);
@@ -341,18 +350,60 @@ class ClassAgreementTest {
             Map<Integer, List<Integer>> byReplica = IntStream.range(0, cut.length)
                     .boxed()
                     .collect(Collectors.groupingBy(_ -> random.nextInt(origin.replicas.size())));
-            List<ClassSelection> parts = new ArrayList<>();
-            for (var some : byReplica.entrySet()) {
-                select(spec, origin.replicas.get(some.getKey()), some.getValue(), cut)
-                        .ifPresent(part -> parts.add(sent(ClassSelection.class, part)));
-            }
-            return parts.size() < byReplica.size()
-                    ? Optional.empty()
-                    : Optional.of(sent(ClassSet.class, new ClassUnion(parts).toSet(origin.history(), cut, 1, 1)));
+            Optional<List<ClassSelection>> parts = fromSummaries
+                    ? selectFromSummaries(spec, byReplica, cut).map(List::of)
+                    : askEach(
+                            byReplica,
+                            cut,
+                            ClassSelection.class,
+                            (numberings, readers) -> scanner(numberings, spec)
+                                    .selectClasses(readers, cut.length, MemoryAccount.small()));
+            return parts.map(all -> sent(ClassSet.class, new ClassUnion(all).toSet(origin.history(), cut, 1, 1)));
         }
 
-        private Optional<ClassSelection> select(
-                ScanSpec spec, ClassOrigin.Replica replica, List<Integer> shards, long[] cut) throws IOException {
+        /** The summaries are also for a shape of other columns. */
+        private Optional<ClassSelection> selectFromSummaries(
+                ScanSpec spec, Map<Integer, List<Integer>> byReplica, long[] cut) throws IOException {
+            Numberings holder = pick(origin.replicas).store.numberings();
+            var other = new ScanSpec(ClassOrigin.COLUMNS, anyFilter(0).expr(), List.of(), List.of());
+            List<ClassShape> shapes = Stream.of(other, spec)
+                    .flatMap(some -> scanner(holder, some).classShape().stream())
+                    .toList();
+            return askEach(
+                            byReplica,
+                            cut,
+                            ClassSummary.class,
+                            (numberings, readers) ->
+                                    numberings.summarize(readers, cut.length, ClassOrigin.ORIGIN.key(), shapes))
+                    .flatMap(parts ->
+                            scanner(holder, spec).selectClasses(new MergedSummary(parts), MemoryAccount.small()));
+        }
+
+        private static NumberScanner scanner(Numberings numberings, ScanSpec spec) {
+            return numberings.scanner(OneShard.INDEX, ClassOrigin.ORIGIN.key(), spec);
+        }
+
+        /** Empty unless every replica answers. */
+        private <T> Optional<List<T>> askEach(
+                Map<Integer, List<Integer>> byReplica,
+                long[] cut,
+                Class<T> type,
+                BiFunction<Numberings, CutReaders, Optional<T>> question)
+                throws IOException {
+            List<T> parts = new ArrayList<>();
+            for (var some : byReplica.entrySet()) {
+                read(origin.replicas.get(some.getKey()), some.getValue(), cut, question)
+                        .ifPresent(part -> parts.add(sent(type, part)));
+            }
+            return parts.size() < byReplica.size() ? Optional.empty() : Optional.of(parts);
+        }
+
+        private static <T> Optional<T> read(
+                ClassOrigin.Replica replica,
+                List<Integer> shards,
+                long[] cut,
+                BiFunction<Numberings, CutReaders, Optional<T>> question)
+                throws IOException {
             List<ShardReader> readers = new ArrayList<>();
             try {
                 for (int shard : shards) {
@@ -364,10 +415,7 @@ class ClassAgreementTest {
                 replica.background.runAll();
                 return readers.size() < shards.size()
                         ? Optional.empty()
-                        : replica.store
-                                .numberings()
-                                .scanner(OneShard.INDEX, ClassOrigin.ORIGIN.key(), spec)
-                                .selectClasses(new CutReaders(readers), cut.length, MemoryAccount.small());
+                        : question.apply(replica.store.numberings(), new CutReaders(readers));
             } finally {
                 readers.forEach(ShardReader::close);
             }

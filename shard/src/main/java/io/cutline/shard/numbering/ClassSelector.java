@@ -2,10 +2,10 @@ package io.cutline.shard.numbering;
 
 import io.cutline.core.data.Column;
 import io.cutline.core.memory.MemoryAccount;
+import io.cutline.shard.numbering.ChangedRows.Codes;
 import io.cutline.shard.numbering.PassingClasses.Axis;
 import io.cutline.shard.numbering.PassingClasses.Box;
 import io.cutline.shard.numbering.PassingClasses.Side;
-import io.cutline.shard.numbering.RecentChanges.Coded;
 import io.cutline.shard.numbering.SlotFilter.OnColumn;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -93,6 +93,10 @@ final class ClassSelector {
         return columns.subList(0, count);
     }
 
+    ClassShape shape() {
+        return new ClassShape(columns, filtered());
+    }
+
     /** Those of its axes, in their order. */
     List<Column> columns() {
         return columns;
@@ -105,7 +109,7 @@ final class ClassSelector {
      * @param census by those that are {@link #filtered}
      */
     Optional<ClassSelection> select(
-            RecentChanges changes, List<Coded> coded, Optional<ClassCensus> census, MemoryAccount memory) {
+            ChangedRows changes, List<? extends Codes> coded, Optional<ClassCensus> census, MemoryAccount memory) {
         List<BitSet[]> passing = passingCodes(coded, memory);
         int[][] listed = new int[columns.size()][];
         List<Axis> axes = new ArrayList<>();
@@ -135,14 +139,14 @@ final class ClassSelector {
     }
 
     /** By alternative and axis, and null where any code passes. */
-    private List<BitSet[]> passingCodes(List<Coded> coded, MemoryAccount memory) {
+    private List<BitSet[]> passingCodes(List<? extends Codes> coded, MemoryAccount memory) {
         IdentityHashMap<OnColumn, BitSet> tried = new IdentityHashMap<>();
         List<BitSet[]> passing = new ArrayList<>();
         for (List<OnColumn> conditions : alternatives) {
             BitSet[] sides = new BitSet[columns.size()];
             for (OnColumn condition : conditions) {
                 int axis = columns.indexOf(condition.column());
-                Coded column = coded.get(axis);
+                Codes column = coded.get(axis);
                 BitSet codes = tried.computeIfAbsent(
                         condition,
                         _ -> condition.passing().apply(column.values().table(), memory));

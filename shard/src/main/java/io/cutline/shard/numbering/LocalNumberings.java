@@ -115,6 +115,12 @@ public final class LocalNumberings implements Numberings {
                 this, key, spec, new PartScan(spec, column -> room.cache().field(index, column)));
     }
 
+    @Override
+    public Optional<ClassSummary> summarize(
+            List<ShardReader> readers, int indexShards, Column key, List<ClassShape> shapes) {
+        return classes.summarize(readers, indexShards, key, shapes);
+    }
+
     /** Notes a scan of some shards of one index. */
     void ask(List<ShardReader> readers, Column key, Optional<Shape> shape) {
         Map<ShardNumberings, PartsReader> asked = LinkedHashMap.newLinkedHashMap(readers.size());

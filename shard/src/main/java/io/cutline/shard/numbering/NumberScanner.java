@@ -21,6 +21,16 @@ public interface NumberScanner {
      */
     Optional<ClassSelection> selectClasses(List<ShardReader> readers, int shards, MemoryAccount memory);
 
+    /** Empty if its filter or its output rules classes out. */
+    default Optional<ClassShape> classShape() {
+        return Optional.empty();
+    }
+
+    /** The same classes from a summary that was made for its {@link #classShape}. It reads no shard. */
+    default Optional<ClassSelection> selectClasses(MergedSummary summary, MemoryAccount memory) {
+        return Optional.empty();
+    }
+
     /**
      * Which of these numbers have a matching row, and its output columns. Empty if the shard lacks that numbering at the reader's
      * sequence number.

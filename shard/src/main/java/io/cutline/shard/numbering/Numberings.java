@@ -7,6 +7,7 @@ import io.cutline.shard.Shard;
 import io.cutline.shard.ShardReader;
 import io.cutline.shard.Write;
 import io.cutline.shard.join.ClassSource;
+import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -27,6 +28,17 @@ public interface Numberings {
      * @throws io.cutline.core.CutlineException TOO_MANY_TERMS if a list is longer than the index allows
      */
     NumberScanner scanner(UUID index, Column key, ScanSpec spec);
+
+    /**
+     * What {@link NumberScanner#selectClasses} would need of these shards for any scan of these shapes. Empty unless each has numbers.
+     *
+     * @param readers at least one
+     * @param shards of the index
+     */
+    default Optional<ClassSummary> summarize(
+            List<ShardReader> readers, int shards, Column key, List<ClassShape> shapes) {
+        return Optional.empty();
+    }
 
     /** All the numbers that a reader sees, in the epoch that a scan would answer in. It asks for a numbering as a scan does. */
     Optional<Extent> extent(ShardReader reader, Column key);

@@ -19,6 +19,8 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
+import org.apache.lucene.internal.hppc.IntObjectHashMap;
+import org.apache.lucene.util.BytesRef;
 
 /** Selects classes from a node's shards. It looks at each shard once for a cut and a column, and at none for a query. Thread-safe. */
 final class OriginClasses {
@@ -46,6 +48,8 @@ final class OriginClasses {
     private final Map<Field, SharedValues> values = new ConcurrentHashMap<>();
     private final Map<Numbering, Cache<List<Column>, ClassCounts>> counts =
             new MapMaker().weakKeys().makeMap();
+    private final Map<Numbering, IntObjectHashMap<BytesRef>> summarizedKeys =
+            new MapMaker().weakKeys().makeMap();
 
     OriginClasses(LocalNumberings node) {
         this.node = node;
@@ -54,8 +58,7 @@ final class OriginClasses {
     /** Empty unless every shard has numbers at its reader, and few values in each of the selector's columns. */
     Optional<ClassSelection> select(
             List<ShardReader> readers, int indexShards, Column key, ClassSelector selector, MemoryAccount memory) {
-        ChangesBy kept = new ChangesBy(key);
-        RecentChanges changes = CutReaders.derive(readers, kept, () -> recentChanges(readers, indexShards, key));
+        RecentChanges changes = changesOf(readers, indexShards, key);
         if (changes == null) {
             return Optional.empty();
         }
@@ -71,6 +74,27 @@ final class OriginClasses {
         Optional<ClassCensus> census =
                 changes.census(filtered, coded.subList(0, filtered.size()), numbering -> countsOf(numbering, filtered));
         return selector.select(changes, coded, census, memory);
+    }
+
+    /** Empty unless every shard has numbers at its reader. */
+    Optional<ClassSummary> summarize(List<ShardReader> readers, int indexShards, Column key, List<ClassShape> shapes) {
+        RecentChanges changes = changesOf(readers, indexShards, key);
+        if (changes == null) {
+            return Optional.empty();
+        }
+        var summary = new Summarizer(changes);
+        for (ClassShape shape : shapes) {
+            for (Column column : shape.columns()) {
+                changes.column(column, () -> read(column, changes, readers, indexShards))
+                        .ifPresent(coded -> summary.add(column, coded));
+            }
+            summary.count(shape.filtered(), numbering -> countsOf(numbering, shape.filtered()));
+        }
+        return summary.build(key, summarizedKeys);
+    }
+
+    private RecentChanges changesOf(List<ShardReader> readers, int indexShards, Column key) {
+        return CutReaders.derive(readers, new ChangesBy(key), () -> recentChanges(readers, indexShards, key));
     }
 
     private ClassCounts countsOf(Numbering numbering, List<Column> columns) {
@@ -156,6 +180,7 @@ final class OriginClasses {
     void maintain(long tick) {
         if (tick % TICKS_BETWEEN_SWEEPS == 0) {
             values.clear();
+            summarizedKeys.clear();
         }
     }
 }

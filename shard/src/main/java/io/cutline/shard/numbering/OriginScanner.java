@@ -74,10 +74,24 @@ final class OriginScanner implements NumberScanner {
 
     @Override
     public Optional<ClassSelection> selectClasses(List<ShardReader> readers, int shards, MemoryAccount memory) {
-        Optional<ClassSelection> selected = filter.flatMap(some -> ClassSelector.of(some, output, key))
-                .flatMap(selector -> node.classes().select(readers, shards, key, selector, memory));
+        Optional<ClassSelection> selected =
+                selector().flatMap(selector -> node.classes().select(readers, shards, key, selector, memory));
         selected.ifPresent(some -> memory.add(some.sizeInBytes()));
         return selected;
+    }
+
+    @Override
+    public Optional<ClassSelection> selectClasses(MergedSummary summary, MemoryAccount memory) {
+        return selector().flatMap(selector -> summary.select(selector, memory));
+    }
+
+    @Override
+    public Optional<ClassShape> classShape() {
+        return selector().map(ClassSelector::shape);
+    }
+
+    private Optional<ClassSelector> selector() {
+        return filter.flatMap(some -> ClassSelector.of(some, output, key));
     }
 
     private List<Column> filtered() {

@@ -2,6 +2,7 @@ package io.cutline.shard.numbering;
 
 import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.data.Column;
+import io.cutline.core.data.Vector;
 import io.cutline.core.data.VectorBuilder;
 import io.cutline.shard.numbering.OrderedColumns.Ordered;
 import java.io.IOException;
@@ -17,23 +18,24 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.lucene.internal.hppc.IntArrayList;
 import org.apache.lucene.internal.hppc.IntIntHashMap;
+import org.apache.lucene.internal.hppc.IntObjectHashMap;
 import org.apache.lucene.util.BytesRef;
 
 /**
  * The numbers of some shards whose rows differ between each shard's base and one cut. All queries at that cut share it, so none of them
  * has to look at a shard. Thread-safe.
  */
-final class RecentChanges {
+final class RecentChanges extends ChangedRows {
     /** Each shard keeps a count for each class, and each cut adds those up. */
     private static final int MOST_COUNTED_BITS = 14;
 
     /**
      * One column of the changed numbers' rows, with 0 where there is no row.
      *
-     * @param size the shards had no value, at their bases or at the cut, whose code is not below this
      * @param own the column of each shard, and {@code shared} the code here of each of its codes
      */
-    record Coded(SharedValues values, int size, int[] before, int[] after, Ordered[] own, int[][] shared) {}
+    record Coded(SharedValues values, int size, int[] before, int[] after, Ordered[] own, int[][] shared)
+            implements Codes {}
 
     /** @param end of its numbers among those of all the shards */
     private record OfShard(Numbering numbering, Tail.Seen seen, int end) {}
@@ -89,12 +91,29 @@ final class RecentChanges {
         }
     }
 
+    @Override
     int[] shardNumbers() {
         return shardNumbers;
     }
 
+    @Override
     long[] baseSeqNos() {
         return baseSeqNos;
+    }
+
+    @Override
+    int count() {
+        return before.length;
+    }
+
+    @Override
+    boolean hadRow(int change) {
+        return before[change] != Tail.NONE;
+    }
+
+    @Override
+    boolean hasRow(int change) {
+        return after[change] != Tail.NONE;
     }
 
     NumberingName nameAt(int position) {
@@ -181,36 +200,54 @@ final class RecentChanges {
         return census;
     }
 
-    /**
-     * The members that some classes have gained and lost. Empty if an epoch has been dropped, and its keys with it.
-     *
-     * @param axes the columns of the tagger's axes
-     */
-    Optional<ChangedKeys> changedKeys(ClassTagger tagger, List<Coded> axes, Column key) {
-        int[][] oldCodes = axes.stream().map(Coded::before).toArray(int[][]::new);
-        int[][] newCodes = axes.stream().map(Coded::after).toArray(int[][]::new);
-        VectorBuilder changed = new VectorBuilder(key.type(), 16);
-        IntArrayList tags = new IntArrayList();
-        for (int change = 0; change < before.length; change++) {
-            int lost = before[change] == Tail.NONE ? PassingClasses.NO_TAG : tagger.tagOf(oldCodes, change);
-            int gained = after[change] == Tail.NONE ? PassingClasses.NO_TAG : tagger.tagOf(newCodes, change);
-            if (lost == gained) {
-                continue;
-            }
-            BytesRef spelled = keyOf(change);
-            if (spelled == null) {
+    @Override
+    Optional<Vector> keysOf(int[] changes, Column key) {
+        VectorBuilder spelled = new VectorBuilder(key.type(), changes.length);
+        for (int change : changes) {
+            BytesRef one = keyOf(change);
+            if (one == null) {
                 return Optional.empty();
-            }
-            if (lost != PassingClasses.NO_TAG && spelled.length != KeysByNumber.NULL) {
-                KeysByNumber.add(key.type(), spelled.bytes, spelled.offset, spelled.length, changed);
-                tags.add(~lost);
-            }
-            if (gained != PassingClasses.NO_TAG && spelled.length != KeysByNumber.NULL) {
-                KeysByNumber.add(key.type(), spelled.bytes, spelled.offset, spelled.length, changed);
-                tags.add(gained);
+            } else if (one.length == KeysByNumber.NULL) {
+                spelled.add(null);
+            } else {
+                KeysByNumber.add(key.type(), one.bytes, one.offset, one.length, spelled);
             }
         }
-        return Optional.of(new ChangedKeys(changed.build(), tags.toArray()));
+        return Optional.of(spelled.build());
+    }
+
+    /**
+     * The same, for a caller that wants most of them at one cut after another. A key stays among the changes for some twenty cuts, and
+     * is read from its file in only the first.
+     *
+     * @param lastKeys by numbering and number: those of the last such call, which it replaces with these. No inner map ever changes
+     */
+    synchronized Optional<Vector> keysOf(
+            int[] changes, Column key, Map<Numbering, IntObjectHashMap<BytesRef>> lastKeys) {
+        for (int change : changes) {
+            OfShard shard = shardOf(change);
+            IntObjectHashMap<BytesRef> last = lastKeys.get(shard.numbering());
+            if (keys[change] == null && last != null) {
+                keys[change] = last.get(numberOf(change, shard));
+            }
+        }
+        Optional<Vector> spelled = keysOf(changes, key);
+        int change = 0;
+        for (OfShard shard : shards) {
+            IntObjectHashMap<BytesRef> known = new IntObjectHashMap<>(shard.end() - change);
+            for (; change < shard.end(); change++) {
+                int number = numberOf(change, shard);
+                if (number < shard.numbering().name().sorted()) {
+                    known.put(number, keys[change]);
+                }
+            }
+            lastKeys.put(shard.numbering(), known);
+        }
+        return spelled;
+    }
+
+    private int numberOf(int change, OfShard shard) {
+        return shard.seen().numberOf(hadRow(change) ? before[change] : after[change]);
     }
 
     /** Null if its epoch has been dropped. A NULL key has that for its length. */
@@ -223,8 +260,7 @@ final class RecentChanges {
             return null;
         }
         try {
-            int number = shard.seen().numberOf(before[change] == Tail.NONE ? after[change] : before[change]);
-            BytesRef key = shard.numbering().keys(shard.seen()).at(number);
+            BytesRef key = shard.numbering().keys(shard.seen()).at(numberOf(change, shard));
             keys[change] = key == null ? new BytesRef() : BytesRef.deepCopyOf(key);
             keys[change].length = key == null ? KeysByNumber.NULL : key.length;
             return keys[change];

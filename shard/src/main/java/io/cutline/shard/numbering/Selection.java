@@ -13,18 +13,26 @@ import java.util.Optional;
  * @param sets one for each shard that answered, in the readers' order
  * @param declined the shards that have no numbering here at their reader's sequence number, and must be scanned for their keys
  * @param classes present in place of all the rest, if the rows could be given so
+ * @param summary likewise, if one was asked for
  */
 public record Selection(
         Batch values,
         List<NumberSet> sets,
         List<Integer> declined,
-        @Since(9) @Added(tag = 0) Optional<ClassSelection> classes) {
+        @Since(9) @Added(tag = 0) Optional<ClassSelection> classes,
+
+        @Since(value = 10, early = true) @Added(tag = 1, skippable = true)
+        Optional<ClassSummary> summary) {
     public Selection(Batch values, List<NumberSet> sets, List<Integer> declined) {
-        this(values, sets, declined, Optional.empty());
+        this(values, sets, declined, Optional.empty(), Optional.empty());
     }
 
     public Selection(ClassSelection classes) {
-        this(new Batch(0, List.of()), List.of(), List.of(), Optional.of(classes));
+        this(new Batch(0, List.of()), List.of(), List.of(), Optional.of(classes), Optional.empty());
+    }
+
+    public Selection(ClassSummary summary) {
+        this(new Batch(0, List.of()), List.of(), List.of(), Optional.empty(), Optional.of(summary));
     }
 
     public long size() {

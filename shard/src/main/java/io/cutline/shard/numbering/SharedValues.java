@@ -3,6 +3,7 @@ package io.cutline.shard.numbering;
 import com.google.common.collect.MapMaker;
 import io.cutline.core.data.Type;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import org.apache.lucene.util.ArrayUtil;
 
@@ -41,6 +42,18 @@ final class SharedValues {
         }
         classCodes = all;
         codesByShard.put(shard, codes);
+        return codes;
+    }
+
+    /** Adds the values that another node has, and gives each one's code here. */
+    synchronized int[] takeIn(List<ClassCode> others) {
+        int[] codes = new int[others.size()];
+        ClassCode[] all = ArrayUtil.grow(classCodes, table.size() + codes.length);
+        for (int place = 0; place < codes.length; place++) {
+            codes[place] = table.codeOf(others.get(place));
+            all[codes[place]] = others.get(place);
+        }
+        classCodes = all;
         return codes;
     }
 

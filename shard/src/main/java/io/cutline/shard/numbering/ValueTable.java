@@ -120,6 +120,12 @@ final class ValueTable {
         return codeOf(type == Type.TEXT ? other.texts[code] : (Object) other.numbers[code]);
     }
 
+    /** The code here of a class's value, which it takes in. */
+    int codeOf(ClassCode code) {
+        Object value = code.value(type);
+        return value == null ? NULL : codeOf(type == Type.TEXT ? value : (Object) Coding.of(value));
+    }
+
     private int codeOf(Object value) {
         int place = value instanceof Long number ? Arrays.binarySearch(numbers, 1, sorted, number) : -1;
         if (place >= 0) {
