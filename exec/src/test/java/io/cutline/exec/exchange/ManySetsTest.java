@@ -115,7 +115,7 @@ class ManySetsTest {
     /** They are too little slower to be hedged, or for a queue's record of it to last. */
     @Test
     void twinsThatAreSomewhatSlowerAreSeldomAskedUntilTheyAreTheQuickerOnes() {
-        Seeds.run(3, seed -> {
+        Seeds.run(3, 100, seed -> {
             SimulatedScans scans = warmCluster(seed);
             scans.serviceTime = Duration.ofMillis(2);
             nodes(0, 2).forEach(node -> scans.sim.network().slowDown(node, Duration.ofMillis(3)));
