@@ -15,6 +15,7 @@ import io.cutline.exec.exchange.NoFailover;
 import io.cutline.exec.task.RewindTooFar;
 import io.cutline.ingest.WriteAsksEveryGroup;
 import io.cutline.raft.recovery.TrustAnyDisk;
+import io.cutline.shard.store.MisreadOnOneNode;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
@@ -32,7 +33,8 @@ public enum PlantedBug {
     SKIP_LOG_ON_START(SkipLogOnStart.class),
     SHARED_KEY_COUNTS_ONCE(SharedKeyCountsOnce.class),
     NO_FAILOVER(NoFailover.class),
-    WRITE_ASKS_EVERY_GROUP(WriteAsksEveryGroup.class);
+    WRITE_ASKS_EVERY_GROUP(WriteAsksEveryGroup.class),
+    MISREAD_ON_ONE_NODE(MisreadOnOneNode.class);
 
     @SuppressWarnings("ImmutableEnumChecker") // It comes from List.of.
     final List<Class<?>> standIns;

@@ -75,6 +75,9 @@ public interface Shard extends AutoCloseable {
     /** The number of documents now. */
     long count();
 
+    /** A hash of its numbers and rows. It is equal on replicas that have applied one log alike, whenever each has flushed, merged or restarted. */
+    long digest();
+
     Lookup get(String id) throws IOException;
 
     /** The first tombstones from a sequence number on, in that order. */

@@ -5,6 +5,7 @@ import com.google.common.collect.Streams;
 import io.cutline.cluster.disk.DiskRoom;
 import io.cutline.cluster.placement.InitialPlacement;
 import io.cutline.cluster.placement.Shortages;
+import io.cutline.cluster.recovery.ReplicaCalls.Divergences;
 import io.cutline.cluster.recovery.ReplicaCalls.NodeReport;
 import io.cutline.cluster.recovery.ReplicaReport;
 import io.cutline.metadata.ClusterState;
@@ -78,6 +79,7 @@ final class Diagnosis {
                                 shortages().filter(_ -> survey.leased()),
                                 differentZoneRules(),
                                 forgottenReplicas(),
+                                divergedReplicas(),
                                 unfinishedIndices().filter(_ -> survey.leased()))
                         .toList());
     }
@@ -109,6 +111,21 @@ final class Diagnosis {
                 .map(report ->
                         "node %s keeps replicas that may have the only copy of some writes: %s. Before you delete one, take it back with `cutline admin adopt`, or read it with: cutline salvage FOLDER"
                                 .formatted(report.getKey(), report.getValue().forgotten()));
+    }
+
+    /** Nor do those that have been replaced. */
+    private Stream<String> divergedReplicas() {
+        return survey.reports().keySet().stream()
+                .filter(node -> !divergencesOn(node).kept().isEmpty())
+                .map(node ->
+                        "node %s had replicas whose rows differed from their peers', which is a bug or a fault of its memory. They may have given wrong answers: %s"
+                                .formatted(node, divergencesOn(node).kept()));
+    }
+
+    private Divergences divergencesOn(String node) {
+        return Optional.ofNullable(survey.reports().get(node))
+                .flatMap(NodeReport::divergences)
+                .orElse(Divergences.NONE);
     }
 
     /** Nor do these, which only their restore can finish. */
@@ -231,6 +248,14 @@ final class Diagnosis {
         int replicas = group.withoutGuests().readers().size();
         if (replicas < wanted) {
             lesser.add("%s: %d of %d replicas".formatted(what, replicas, wanted));
+        }
+        List<String> disputed = group.hosts().stream()
+                .filter(node -> divergencesOn(node).disputed().contains(group.id()))
+                .toList();
+        if (!disputed.isEmpty()) {
+            lesser.add(
+                    "%s: the replicas on %s differ from another in their rows, and no majority says which is right. Bring back any voter that is away, or give the index two replicas"
+                            .formatted(what, disputed));
         }
         examine(what, group, group.members(), group.target());
         examine(what, group, group.learners().members(), group.learners().target());

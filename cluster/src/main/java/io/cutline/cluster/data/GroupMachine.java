@@ -1,5 +1,6 @@
 package io.cutline.cluster.data;
 
+import io.cutline.cluster.disk.ReplicaFolder.Mark;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.disk.Durable;
@@ -58,10 +59,13 @@ final class GroupMachine implements Machine, AutoCloseable {
     /** The requests for which this replica has reserved room, as their leader. */
     private final Set<UUID> withRoom = ConcurrentHashMap.newKeySet();
 
+    private final RecentDigests digests = new RecentDigests();
+
     private volatile GroupFiles files;
     private volatile Mapping mapping;
     private Position applied;
     private boolean isClosed;
+    private volatile boolean wantsSnapshot;
     private volatile LogLineage lineage;
     private final AtomicLong appliedBytes = new AtomicLong();
 
@@ -120,6 +124,26 @@ final class GroupMachine implements Machine, AutoCloseable {
         recent.restartAt(applied.index());
         lineage = files.checkpoint().knownLineage();
         timeline.committed(files.seqNos(), lineage);
+        digests.forgetAll();
+        noteDigest();
+        wantsSnapshot = applied.equals(Position.NONE) && Files.exists(folder.resolve(Mark.REPLACES_DIVERGED.name()));
+    }
+
+    /** Only a lineage tells an entry from another that once had its place. */
+    private void noteDigest() {
+        if (applied.index() >= 0 && lineage.last().index() == applied.index()) {
+            digests.note(lineage.last(), files.shards());
+        }
+    }
+
+    /** Never waits for an entry. */
+    Digests digests() {
+        return new Digests(digests.samples(), durable().index());
+    }
+
+    @Override
+    public boolean wantsSnapshot() {
+        return wantsSnapshot;
     }
 
     /**
@@ -189,6 +213,7 @@ final class GroupMachine implements Machine, AutoCloseable {
         applied = position;
         lineage = lineage.then(position, entry.timeMillis());
         Timeline.Note note = timeline.committed(files.seqNos(), lineage);
+        noteDigest();
         List<Outcome> outcomes = new ArrayList<>();
         for (WriteEntry.Part part : entry.parts()) {
             List<WriteResult> results = new ArrayList<>();

@@ -92,6 +92,10 @@ public final class GroupReplica implements Replica, Checkpoints.Target {
         return status.role() == RaftReplica.Role.LEADER && status.members().size() == 1;
     }
 
+    public Digests digests() {
+        return machine.digests();
+    }
+
     /** What it has applied. */
     public Remains remains(boolean everyShard, boolean everyTerm) {
         return new Remains(everyTerm ? machine.lineage() : machine.lineage().recent(), everyShard);

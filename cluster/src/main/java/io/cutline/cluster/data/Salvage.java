@@ -146,6 +146,9 @@ public final class Salvage {
         if (from.index() >= 0 && soundCheckpointIn(folder).isEmpty()) {
             flaws.add("the checkpoint is damaged, so nothing shows that each shard has all its writes");
         }
+        if (Files.exists(folder.resolve(ReplicaFolder.Mark.DIVERGED.name()))) {
+            flaws.add("it differed from most of its group, so documents may be missing or have other values");
+        }
         return flaws;
     }
 

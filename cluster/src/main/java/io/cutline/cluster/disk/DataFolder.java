@@ -417,6 +417,11 @@ public final class DataFolder implements RosterDisk, AutoCloseable {
                 .toList();
     }
 
+    /** Whether one of the {@link #forgotten} is there because it differed from its group. */
+    public boolean hasDiverged(String forgotten) {
+        return Files.exists(root.resolve(forgotten).resolve(ReplicaFolder.Mark.DIVERGED.name()));
+    }
+
     public ReplicaFolder replica(UUID group) {
         String name = group.toString();
         return new ReplicaFolder(

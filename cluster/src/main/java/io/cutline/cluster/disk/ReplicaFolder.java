@@ -23,6 +23,12 @@ public final class ReplicaFolder {
         /** The replica holds writes that its group has lost. */
         public static final Mark AHEAD = new Mark("ahead");
 
+        /** The replica made something else of the log than most voters did. */
+        public static final Mark DIVERGED = new Mark("diverged");
+
+        /** The replica was begun in the place of such a one, and might make the same of that log. */
+        public static final Mark REPLACES_DIVERGED = new Mark("replaces-diverged");
+
         /** The replica was a voter beyond doubt when its index was deleted, so it has all that it ever acknowledged. */
         public static final Mark SERVED_TO_THE_END = new Mark("served-to-the-end");
 

@@ -1,7 +1,9 @@
 package io.cutline.cluster.recovery;
 
 import com.google.common.base.Suppliers;
+import io.cutline.cluster.data.Digests;
 import io.cutline.cluster.data.GroupReplica;
+import io.cutline.cluster.data.LogLineage;
 import io.cutline.cluster.data.Remains;
 import io.cutline.cluster.data.Seed;
 import io.cutline.cluster.disk.ReplicaFolder;
@@ -58,6 +60,7 @@ final class ManagedReplica {
     private final ReplicaCommands orders = new ReplicaCommands();
     private final ReplicaFiles files;
     private final PeerInquiry peers;
+    private final ConsistencyCheck consistency;
     private final FailureStreak failures = new FailureStreak();
     private final Thread thread;
     private final CompletableFuture<Void> retire = new CompletableFuture<>();
@@ -78,6 +81,8 @@ final class ManagedReplica {
         this.context = context;
         this.files = new ReplicaFiles(id, context.self(), folder, context.deleted());
         this.peers = new PeerInquiry(files, context.peers(), orders);
+        this.consistency =
+                new ConsistencyCheck(context.self(), nodes -> context.peers().askDigests(nodes, id), System::nanoTime);
         this.condition = new AtomicReference<>(ReplicaCondition.found(folder.has(Mark.WHOLE)));
         this.thread = Thread.ofPlatform().name("replica-" + id).daemon().unstarted(this::run);
     }
@@ -102,7 +107,8 @@ final class ManagedReplica {
             if (orders.current() == ReplicaCommands.Plain.DELETE) {
                 become(ReplicaCondition::distrusted);
                 ClusterState state = context.metadata().state();
-                ReplicaLife dropped = files.dropped(state, condition.get().damaged(), stage.get() != Stage.FOUND);
+                boolean isFlawed = condition.get().damaged() || folder.has(Mark.DIVERGED);
+                ReplicaLife dropped = files.dropped(state, isFlawed, stage.get() != Stage.FOUND);
                 dispose(dropped, files.groupIn(state), state);
             }
         } catch (IOException | InterruptedException e) {
@@ -120,7 +126,8 @@ final class ManagedReplica {
     private void keep(ReplicaAssignment assignment) throws InterruptedException {
         long start = System.nanoTime();
         try {
-            if (makeReady(assignment)) {
+            if (consistency.letsItOpen(assignment.group()) && makeReady(assignment)) {
+                consistency.begin();
                 try (OpenReplica replica = open(assignment)) {
                     open = Optional.of(replica);
                     become(ReplicaCondition::opened);
@@ -282,7 +289,7 @@ final class ManagedReplica {
                 files.take(step, Optional.of(group));
                 become(ReplicaCondition::madeWhole);
             }
-            case KEEP_AS_OUTGROWN, KEEP_AS_FORGOTTEN, MARK_BEGUN_AFTER_RESCUE, NOTE_LEAVING ->
+            case KEEP_AS_OUTGROWN, KEEP_AS_FORGOTTEN, MARK_BEGUN_AFTER_RESCUE, ASK_FOR_A_SNAPSHOT, NOTE_LEAVING ->
                 files.take(step, Optional.of(group));
         }
     }
@@ -405,6 +412,7 @@ final class ManagedReplica {
                 return;
             }
             replica.throwIfFailed();
+            requireConsistent(replica, group);
             listing.note(context.metadata().state());
             replica.sample();
             replica.raft().expectMembers(new Roll(group.members(), group.target(), group.abandoned()));
@@ -444,6 +452,30 @@ final class ManagedReplica {
             boolean atRest = condition.get().whole() && group.started() && !group.moving();
             orders.rest(atRest ? LOOK_AT_REST_EVERY : LOOK_EVERY);
         }
+    }
+
+    private void requireConsistent(OpenReplica replica, GroupInfo group) throws IOException {
+        Optional<LogLineage.Mark> differed = replica.replica() instanceof GroupReplica own
+                ? consistency.poll(group, own::digests)
+                : Optional.empty();
+        if (differed.isPresent()) {
+            folder.set(Mark.DIVERGED, true);
+            become(ReplicaCondition::outdated);
+            throw new IOException(
+                    "its rows differ from those of most voters after entry %d of the log, so it is closed until it is rebuilt"
+                            .formatted(differed.get().index()));
+        }
+    }
+
+    /** None unless it is open and intact. Never waits. */
+    Digests digests() {
+        return condition.get().isIntact() && open.map(OpenReplica::replica).orElse(null) instanceof GroupReplica replica
+                ? replica.digests()
+                : Digests.NONE;
+    }
+
+    boolean isDisputed() {
+        return consistency.isDisputed();
     }
 
     /** Slow. A damaged replica goes on serving until its peers can do without it. */

@@ -1,5 +1,6 @@
 package io.cutline.cluster.recovery;
 
+import io.cutline.cluster.data.Digests;
 import io.cutline.cluster.disk.DiskRoom;
 import io.cutline.cluster.meta.LossPlan;
 import io.cutline.core.rpc.Rpc;
@@ -38,7 +39,8 @@ public final class ReplicaCalls {
             @Added(tag = 20, skippable = true) int newestLevel,
             @Since(8) @Added(tag = 21, skippable = true) List<String> forgotten,
             @Since(8) @Added(tag = 29, skippable = true) Optional<String> zoneRules,
-            @Since(8) @Added(tag = 30, skippable = true) Optional<DiskRoom> room) {
+            @Since(8) @Added(tag = 30, skippable = true) Optional<DiskRoom> room,
+            @Since(10) @Added(tag = 31, skippable = true) Optional<Divergences> divergences) {
         public NodeReport {
             newestLevel = Math.max(newestLevel, WireLevel.OLDEST);
         }
@@ -58,13 +60,31 @@ public final class ReplicaCalls {
                     newestLevel,
                     forgotten,
                     Optional.of(ZoneRulesProvider.getVersions("UTC").lastKey()),
-                    room);
+                    room,
+                    Optional.empty());
+        }
+
+        public NodeReport with(Divergences found) {
+            return new NodeReport(
+                    stateVersion, replicas, doubts, newestLevel, forgotten, zoneRules, room, Optional.of(found));
         }
 
         public NodeReport(long stateVersion, Map<UUID, ReplicaReport> replicas) {
             this(stateVersion, replicas, List.of(), WireLevel.NEWEST, List.of(), Optional.empty());
         }
     }
+
+    /**
+     * @param kept those of a node's forgotten folders that differed from most of their groups
+     * @param disputed the groups whose replicas there differ from another, where no majority says which is right
+     */
+    @Since(10)
+    public record Divergences(List<String> kept, List<UUID> disputed) {
+        public static final Divergences NONE = new Divergences(List.of(), List.of());
+    }
+
+    @Since(10)
+    record DigestsOf(UUID group) {}
 
     record Force(
             UUID group,
@@ -76,6 +96,8 @@ public final class ReplicaCalls {
             Rpc.of("replicas.node", Rpc.Lane.CONTROL, Rpc.Empty.class, NodeReport.class);
     static final Rpc<UUID, ReplicaReport> REPLICA =
             Rpc.of("replicas.replica", Rpc.Lane.CONTROL, UUID.class, ReplicaReport.class);
+    static final Rpc<DigestsOf, Digests> DIGESTS =
+            Rpc.of("replicas.digests", Rpc.Lane.CONTROL, DigestsOf.class, Digests.class);
     static final Rpc<Force, Rpc.Empty> FORCE = Rpc.of("replicas.force", Rpc.Lane.CONTROL, Force.class, Rpc.Empty.class);
 
     private final Transport transport;
@@ -91,8 +113,16 @@ public final class ReplicaCalls {
 
     /** One group's replicas on those of the other nodes that answer. */
     CompletableFuture<Map<String, ReplicaReport>> askPeers(Collection<String> nodes, UUID group) {
-        return gather(
-                nodes.stream().filter(node -> !node.equals(transport.self())).toList(), REPLICA, group);
+        return gather(othersAmong(nodes), REPLICA, group);
+    }
+
+    /** Likewise. It needs wire level 10. */
+    CompletableFuture<Map<String, Digests>> askDigests(Collection<String> nodes, UUID group) {
+        return gather(othersAmong(nodes), DIGESTS, new DigestsOf(group));
+    }
+
+    private List<String> othersAmong(Collection<String> nodes) {
+        return nodes.stream().filter(node -> !node.equals(transport.self())).toList();
     }
 
     /** Makes the survivors the group's only voters, although writes may be lost. Only the metadata's group has a plan. */

@@ -53,6 +53,8 @@ sealed interface ReplicaDecision {
         /** Make a folder for a leader to fill. */
         MAKE_BLANK,
         MARK_BEGUN_AFTER_RESCUE,
+        /** Have the leader fill the blank from its files, and not from its log. */
+        ASK_FOR_A_SNAPSHOT,
         MARK_WHOLE,
         NOTE_LEAVING
     }

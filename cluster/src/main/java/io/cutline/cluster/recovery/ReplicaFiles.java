@@ -45,6 +45,7 @@ record ReplicaFiles(UUID id, String self, ReplicaFolder folder, DeletedReplicas 
                 Mark.ALONE,
                 Mark.GOING_ALONE,
                 Mark.AHEAD,
+                Mark.DIVERGED,
                 Mark.begunAfter(group.rescue().number()));
         return new ReplicaLife.Marked(
                 self,
@@ -129,6 +130,7 @@ record ReplicaFiles(UUID id, String self, ReplicaFolder folder, DeletedReplicas 
                 int rescue = group.orElseThrow().rescue().number();
                 folder.set(Mark.begunAfter(rescue), rescue > 0);
             }
+            case ASK_FOR_A_SNAPSHOT -> folder.set(Mark.REPLACES_DIVERGED, true);
             case MARK_WHOLE -> folder.set(Mark.WHOLE, true);
             case NOTE_LEAVING -> noteLeaving();
             case SALVAGE_METADATA, SALVAGE, REPORT_LOSS, WITHDRAW_NOTE, DECLARE_OUTDATED, SOW -> {}

@@ -152,7 +152,12 @@ sealed interface ReplicaLife {
             return disk.exists()
                     && (marked().isOutgrown()
                             || marked().predatesRescue()
-                            || marked().marks().contains(Mark.AHEAD));
+                            || marked().marks().contains(Mark.AHEAD)
+                            || hasDiverged());
+        }
+
+        private boolean hasDiverged() {
+            return disk.exists() && marked().marks().contains(Mark.DIVERGED);
         }
 
         /** Metadata that has gone back may have forgotten the start. */
@@ -165,6 +170,9 @@ sealed interface ReplicaLife {
             boolean mayBeTheOnlyCopy = isOutdated() && marked().marks().contains(Mark.WHOLE);
             if (disk.exists() && marked().isOutgrown()) {
                 steps.add(Step.KEEP_AS_OUTGROWN);
+            } else if (hasDiverged()) {
+                // A peer that has all its entries has made something else of them.
+                steps.add(Step.KEEP_AS_FORGOTTEN);
             } else if (mayBeTheOnlyCopy && !condition.damaged() && progress.lacks(Question.A_PEER_CONTAINS_THE_FILES)) {
                 return new Ask(Question.A_PEER_CONTAINS_THE_FILES);
             } else if (mayBeTheOnlyCopy && !progress.affirms(Question.A_PEER_CONTAINS_THE_FILES)) {
@@ -173,6 +181,9 @@ sealed interface ReplicaLife {
                 steps.add(Step.SET_ASIDE);
             }
             steps.addAll(beginning());
+            if (hasDiverged() && hasStarted()) {
+                steps.add(Step.ASK_FOR_A_SNAPSHOT);
+            }
             return new Open(steps);
         }
 

@@ -89,6 +89,7 @@ public final class ReplicaManager implements AutoCloseable {
     private final ThreadScheduler scrubber = new ThreadScheduler("scrubber");
     private volatile Duties.Known applied = new Duties.Known(Map.of(), false, Set.of());
     private volatile List<String> forgotten = List.of();
+    private volatile ReplicaCalls.Divergences divergences = ReplicaCalls.Divergences.NONE;
     private volatile boolean admitted;
     private boolean closed;
 
@@ -112,6 +113,10 @@ public final class ReplicaManager implements AutoCloseable {
         this.duties = duties;
         transport.serve(ReplicaCalls.NODE, (_, _) -> report());
         transport.serve(ReplicaCalls.REPLICA, (_, group) -> require(group).report(true));
+        transport.serve(
+                ReplicaCalls.DIGESTS,
+                (_, asked) ->
+                        CompletableFuture.completedFuture(require(asked.group()).digests()));
         transport.serve(ReplicaCalls.FORCE, (_, force) -> force(force).thenApply(_ -> Rpc.Empty.INSTANCE));
         metadata.listen(_ -> reconciler.execute(this::reconcile));
         reconciler.repeat(() -> health.timings().lookEvery(), this::reconcile);
@@ -160,6 +165,13 @@ public final class ReplicaManager implements AutoCloseable {
             return;
         }
         forgotten = folder.forgotten();
+        divergences = new ReplicaCalls.Divergences(
+                forgotten.stream().filter(folder::hasDiverged).toList(),
+                replicas.entrySet().stream()
+                        .filter(replica -> replica.getValue().isDisputed())
+                        .map(Map.Entry::getKey)
+                        .sorted()
+                        .toList());
         Duties.Known known = duties.now();
         if (known.complete() || !known.replicas().isEmpty()) {
             stampFolder();
@@ -252,12 +264,13 @@ public final class ReplicaManager implements AutoCloseable {
                                 .thenAccept(report -> reports.put(replica.getKey(), report)))
                         .toArray(CompletableFuture<?>[]::new))
                 .thenApply(_ -> new ReplicaCalls.NodeReport(
-                        context.metadata().state().version(),
-                        reports,
-                        doubts(),
-                        WireLevel.NEWEST,
-                        forgotten,
-                        context.metadata().reportedRoom()));
+                                context.metadata().state().version(),
+                                reports,
+                                doubts(),
+                                WireLevel.NEWEST,
+                                forgotten,
+                                context.metadata().reportedRoom())
+                        .with(divergences));
     }
 
     private void scrubAfter(UUID last) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.cluster.disk.DiskRoom;
 import io.cutline.cluster.meta.Command;
+import io.cutline.cluster.recovery.ReplicaCalls.Divergences;
 import io.cutline.cluster.recovery.ReplicaCalls.NodeReport;
 import io.cutline.cluster.recovery.ReplicaReport;
 import io.cutline.core.data.Mapping;
@@ -48,6 +49,15 @@ class DiagnosisTest {
         holds("n1", 2, OTHER_VOTERS);
         holds("n2", 2, OTHER_VOTERS);
         assertThat(problems()).contains("[n3]", "cutline admin accept-data-loss orders");
+    }
+
+    @Test
+    void replicasThatDifferAreNamed() {
+        holds("n1", 1, HOSTS);
+        assertThat(problems()).doesNotContain("differ");
+        reports.put("n1", reports.get("n1").with(new Divergences(List.of("forgotten/x"), List.of(GROUP.id()))));
+        assertThat(problems())
+                .contains("the replicas on [n1] differ", "node n1 had replicas whose rows differed", "[forgotten/x]");
     }
 
     @Test

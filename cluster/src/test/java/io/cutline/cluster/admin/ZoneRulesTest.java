@@ -13,8 +13,8 @@ class ZoneRulesTest {
     private final NodeReport own = new NodeReport(1, Map.of());
 
     private String problemsBeside(Optional<String> edition) {
-        NodeReport other =
-                new NodeReport(1, Map.of(), List.of(), own.newestLevel(), List.of(), edition, Optional.empty());
+        NodeReport other = new NodeReport(
+                1, Map.of(), List.of(), own.newestLevel(), List.of(), edition, Optional.empty(), Optional.empty());
         Survey survey = new Survey(new ClusterState(1, Map.of(), Map.of()), false, Map.of("n0", own, "n1", other));
         return String.join("\n", Diagnosis.of(survey).problems());
     }

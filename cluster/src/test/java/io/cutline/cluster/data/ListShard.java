@@ -71,6 +71,11 @@ final class ListShard implements Shard {
     }
 
     @Override
+    public long digest() {
+        return ids.size();
+    }
+
+    @Override
     public long maxSeqNo() {
         return ids.size() - 1L;
     }

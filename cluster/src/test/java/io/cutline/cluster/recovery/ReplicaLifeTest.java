@@ -68,8 +68,8 @@ class ReplicaLifeTest {
             GroupInfo.unstarted(ID, 0, 1, ALL),
             GroupInfo.unstarted(ID, 0, 1, List.of("b")).withLearners(new Learners(List.of(), ALONE)));
 
-    private static final Set<Set<Mark>> MARKS = Sets.powerSet(Sets.newLinkedHashSet(
-            List.of(Mark.WHOLE, Mark.ALONE, Mark.GOING_ALONE, Mark.AHEAD, Mark.aheadIn(1), Mark.begunAfter(1))));
+    private static final Set<Set<Mark>> MARKS = Sets.powerSet(Sets.newLinkedHashSet(List.of(
+            Mark.WHOLE, Mark.ALONE, Mark.GOING_ALONE, Mark.AHEAD, Mark.DIVERGED, Mark.aheadIn(1), Mark.begunAfter(1))));
 
     @TempDir
     Path root;
@@ -174,6 +174,9 @@ class ReplicaLifeTest {
         check(
                 !(isStale && marks.contains(Mark.WHOLE)) || isKept || progress.affirms(containmentOf(Place.FILES)),
                 story);
+        // No peer contains what differs from it, and the log that it misread does not fill its successor.
+        boolean hasDiverged = life.disk().exists() && marks.contains(Mark.DIVERGED);
+        check(!hasDiverged || (isKept && steps.contains(Step.ASK_FOR_A_SNAPSHOT) == hasStarted), story);
         // No started group's replica is begun afresh without peers to learn from, and a blank never passes for whole.
         check(steps.isEmpty() || !hasStarted || progress.affirms(Question.PEERS_HAVE_EVERY_WRITE), story);
         check(!hasStarted || !(steps.contains(Step.MARK_WHOLE) || steps.contains(Step.SOW)), story);

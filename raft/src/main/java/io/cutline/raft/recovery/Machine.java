@@ -31,6 +31,11 @@ public interface Machine {
     /** The entry up to which the state is on disk. The log may be dropped that far, and is replayed from there. Cheap. */
     Position durable();
 
+    /** Whether it should begin from a snapshot, even though the log has every entry. Cheap. */
+    default boolean wantsSnapshot() {
+        return false;
+    }
+
     /** Pins the files that hold the durable state, for a replica that is too far behind to use the log. */
     Snapshot snapshot() throws IOException;
 

@@ -44,7 +44,8 @@ record CommitData(
                         new LogClock(clock, Long.parseLong(data.get("clock_offset"))),
                         expired == null ? clock - Progress.TOMBSTONE_MILLIS : Long.parseLong(expired),
                         Epochs.decode(data.getOrDefault("epochs", "")))
-                .with(data.containsKey("seal") ? Seal.decode(data.get("seal")) : Seal.NONE);
+                .with(data.containsKey("seal") ? Seal.decode(data.get("seal")) : Seal.NONE)
+                .withWritesDigest(Long.parseLong(data.getOrDefault("writes_digest", "0")));
         String kept = data.get("kept_deletes");
         return new CommitData(
                 kept == null ? progress : progress.with(KeptDeletes.decode(kept)),
@@ -89,6 +90,7 @@ record CommitData(
                 Map.entry("expired_through", Long.toString(progress.expiredThroughMillis())),
                 Map.entry("kept_deletes", progress.keptDeletes().encode()),
                 Map.entry("seal", progress.seal().encode()),
+                Map.entry("writes_digest", Long.toString(progress.writesDigest())),
                 Map.entry("epochs", progress.epochs().encode()),
                 Map.entry("numberings", numberings),
                 Map.entry(PINS, pins),

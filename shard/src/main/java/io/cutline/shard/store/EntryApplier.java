@@ -40,6 +40,7 @@ final class EntryApplier {
     private final long term;
     private final Turns.Turn turn;
     private final Turns reads;
+    private final WriteDigest digest;
     private Progress progress;
     private long rewrittenBytes;
 
@@ -59,6 +60,7 @@ final class EntryApplier {
         this.term = stamp.term();
         this.turn = turn;
         this.reads = reads;
+        this.digest = new WriteDigest(before.writesDigest());
         this.progress = before.entering(stamp, parser.mapping().keepDeletesMillis());
     }
 
@@ -67,7 +69,7 @@ final class EntryApplier {
     }
 
     Progress progress() {
-        return progress;
+        return progress.withWritesDigest(digest.value());
     }
 
     WriteResult apply(Write write) throws IOException {
@@ -245,8 +247,11 @@ final class EntryApplier {
     private WriteResult remember(String id, Newest old, long number) {
         boolean found = old instanceof Newest.Row;
         Version version = supersede(old, found ? -1 : 0, number);
-        view.openMemtable()
-                .addTombstone(new BytesRef(id), version, progress.clock().millis());
+        BytesRef key = new BytesRef(id);
+        if (wireLevel >= WriteDigest.FIRST_WIRE_LEVEL) {
+            digest.addTombstone(key, version);
+        }
+        view.openMemtable().addTombstone(key, version, progress.clock().millis());
         return found
                 ? new WriteResult.Applied(WriteResult.Effect.DELETED, version)
                 : new WriteResult.NothingToDelete(Optional.of(version));
@@ -260,7 +265,11 @@ final class EntryApplier {
     private WriteResult put(String id, Newest old, Cells cells, long number) {
         boolean replaces = old instanceof Newest.Row;
         Version version = supersede(old, replaces ? 0 : 1, number);
-        view.openMemtable().add(new BytesRef(id), version, cells, parser.mapping());
+        BytesRef key = new BytesRef(id);
+        if (wireLevel >= WriteDigest.FIRST_WIRE_LEVEL) {
+            digest.addRow(key, version, cells);
+        }
+        view.openMemtable().add(key, version, cells, parser.mapping());
         return new WriteResult.Applied(replaces ? WriteResult.Effect.UPDATED : WriteResult.Effect.CREATED, version);
     }
 

@@ -193,6 +193,11 @@ public final class LuceneShard implements Shard, LiveShard {
     }
 
     @Override
+    public long digest() {
+        return state.progress().digest();
+    }
+
+    @Override
     public Lookup get(String id) throws IOException {
         return state.get(id);
     }

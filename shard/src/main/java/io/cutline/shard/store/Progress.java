@@ -12,6 +12,7 @@ import java.time.Duration;
  *
  * @param expiredThroughMillis tombstones made at or before this time are forgotten, whether or not a merge has removed them.
  *     It never falls, even when they are to be kept longer, or replicas would differ by what they had merged
+ * @param writesDigest the {@link WriteDigest} of all that the shard has taken from its log
  */
 record Progress(
         long logIndex,
@@ -22,7 +23,8 @@ record Progress(
         Epochs epochs,
         Pins pins,
         KeptDeletes keptDeletes,
-        Seal seal) {
+        Seal seal,
+        long writesDigest) {
     /** The promised ten minutes, and one more for a few steps of the leaders' clocks. */
     static final long TOMBSTONE_MILLIS = Duration.ofMinutes(11).toMillis();
 
@@ -38,7 +40,8 @@ record Progress(
                 epochs,
                 Pins.NONE,
                 KeptDeletes.none(expiredThroughMillis),
-                Seal.NONE);
+                Seal.NONE,
+                0);
     }
 
     /** @param keepDeletesMillis how long tombstones are to last, if that is longer than usual */
@@ -54,7 +57,8 @@ record Progress(
                 epochs,
                 pins,
                 keptDeletes.at(now.millis(), expired),
-                seal);
+                seal,
+                writesDigest);
     }
 
     Progress afterWrite(int documentsAdded) {
@@ -67,24 +71,64 @@ record Progress(
                 epochs,
                 pins,
                 keptDeletes,
-                seal);
+                seal,
+                writesDigest);
     }
 
     Progress with(Epochs next) {
-        return new Progress(logIndex, maxSeqNo, documents, clock, expiredThroughMillis, next, pins, keptDeletes, seal);
+        return new Progress(
+                logIndex,
+                maxSeqNo,
+                documents,
+                clock,
+                expiredThroughMillis,
+                next,
+                pins,
+                keptDeletes,
+                seal,
+                writesDigest);
     }
 
     Progress with(Pins next) {
         return new Progress(
-                logIndex, maxSeqNo, documents, clock, expiredThroughMillis, epochs, next, keptDeletes, seal);
+                logIndex,
+                maxSeqNo,
+                documents,
+                clock,
+                expiredThroughMillis,
+                epochs,
+                next,
+                keptDeletes,
+                seal,
+                writesDigest);
     }
 
     Progress with(KeptDeletes next) {
-        return new Progress(logIndex, maxSeqNo, documents, clock, expiredThroughMillis, epochs, pins, next, seal);
+        return new Progress(
+                logIndex, maxSeqNo, documents, clock, expiredThroughMillis, epochs, pins, next, seal, writesDigest);
     }
 
     Progress with(Seal next) {
         return new Progress(
-                logIndex, maxSeqNo, documents, clock, expiredThroughMillis, epochs, pins, keptDeletes, next);
+                logIndex,
+                maxSeqNo,
+                documents,
+                clock,
+                expiredThroughMillis,
+                epochs,
+                pins,
+                keptDeletes,
+                next,
+                writesDigest);
+    }
+
+    Progress withWritesDigest(long next) {
+        return new Progress(
+                logIndex, maxSeqNo, documents, clock, expiredThroughMillis, epochs, pins, keptDeletes, seal, next);
+    }
+
+    /** See {@link Shard#digest}. */
+    long digest() {
+        return WriteDigest.then(WriteDigest.then(writesDigest, maxSeqNo), documents);
     }
 }
