@@ -2,6 +2,7 @@ package io.cutline.raft;
 
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.wire.Added;
+import io.cutline.core.wire.Since;
 import io.cutline.core.wire.Tag;
 import io.cutline.raft.recovery.Machine;
 import io.cutline.raft.recovery.RecoveryGate;
@@ -26,8 +27,12 @@ final class Calls {
             @Added(tag = 0, skippable = true) Optional<UUID> previousWriter) {}
 
     public sealed interface AppendReply {
+        /** @param wantsSnapshot see {@link Machine#wantsSnapshot} */
         @Tag(0)
-        record Answered(byte[] message, long appliedIndex) implements AppendReply {}
+        record Answered(
+                byte[] message,
+                long appliedIndex,
+                @Since(10) @Added(tag = 0, skippable = true) boolean wantsSnapshot) implements AppendReply {}
 
         @Tag(1)
         record Refused(RecoveryGate.Refusal refusal) implements AppendReply {}

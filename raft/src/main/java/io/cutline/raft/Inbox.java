@@ -60,7 +60,8 @@ final class Inbox {
             appendedNanos = System.nanoTime();
             return new Calls.AppendReply.Answered(
                     synced(RatisThreads.append(run.get().server(), request)).toByteArray(),
-                    run.get().appliedIndex());
+                    run.get().appliedIndex(),
+                    wiring.machine().wantsSnapshot());
         });
     }
 

@@ -63,6 +63,8 @@ final class Replicator extends LogAppenderBase {
     /** Whether a call to the follower has failed or been turned away. */
     private boolean letDown;
 
+    private boolean wantsSnapshot;
+
     private Machine.Position installed = Machine.Position.NONE;
     private long toldCommit = UNTOLD;
     private long stepBack = 1;
@@ -183,7 +185,9 @@ final class Replicator extends LogAppenderBase {
             return;
         }
         Optional<TermIndex> previous = before(next);
-        if (next >= getRaftLog().getStartIndex() && (next == 0 || previous.isPresent())) {
+        boolean mayReplayAll =
+                next == 0 && !(wantsSnapshot && wiring.machine().durable().index() >= 0);
+        if (next >= getRaftLog().getStartIndex() && (mayReplayAll || previous.isPresent())) {
             // Entries go only to a follower that is known to be there, and to be at this place.
             boolean ready = isInTouch(wiring.settings().electionTimeout()) && follower.getMatchIndex() >= next - 1;
             exchange(next, previous, ready && !behind ? read(next, end) : List.of());
@@ -251,7 +255,8 @@ final class Replicator extends LogAppenderBase {
         long last = next - 1 + entries.size();
         long commit = Math.min(getRaftLog().getLastCommittedIndex(), last);
         switch (await(send(Calls.APPEND, previous, entries, commit, APPEND_TIMEOUT))) {
-            case Calls.AppendReply.Answered(byte[] message, long appliedIndex) -> {
+            case Calls.AppendReply.Answered(byte[] message, long appliedIndex, boolean asksForSnapshot) -> {
+                wantsSnapshot = asksForSnapshot;
                 if (!entries.isEmpty()) {
                     backlog.sent(
                             last,
