@@ -33,4 +33,5 @@ and after `finish-upgrade` a mark in the data folder, which `salvage` reads too.
 **Left.** Each takes such a format too.
 - A cluster that runs 5ab525a0 at level 8 is taken for one of 09c368c4, so that upgrade must be finished first.
 - A node that joins with an empty disk after `finish-upgrade` has no mark. If it is sent the log from before the upgrade, and not a snapshot, it reads that as level 9.
-- Nothing compares replicas yet. A leader's digest in its entries was sketched and not built: a replica that differs must be rebuilt from a snapshot, since the log would fail it again, and two that differ would cost the group its majority.
+
+From level 10 on [replicas are compared](../comparing-replicas.md), so one that parts from most voters in such a way is closed within seconds, and rebuilt from a snapshot.

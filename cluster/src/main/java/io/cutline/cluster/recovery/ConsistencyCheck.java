@@ -114,12 +114,16 @@ final class ConsistencyCheck {
         if (differed.isEmpty()) {
             return true;
         }
+        if (nanoTime.getAsLong() - rebuildFromNanos < 0) {
+            return false;
+        }
         long index = differed.get().index();
-        return nanoTime.getAsLong() - rebuildFromNanos >= 0
-                && peers.apply(group.members()).join().values().stream()
-                        .noneMatch(peer -> peer.durableIndex() < index
-                                && peer.newest()
-                                        .filter(entry -> entry.index() >= index)
-                                        .isPresent());
+        boolean isTooSoon = peers.apply(group.members()).join().values().stream()
+                .anyMatch(peer -> peer.durableIndex() < index
+                        && peer.newest().filter(entry -> entry.index() >= index).isPresent());
+        if (isTooSoon) {
+            rebuildFromNanos = nanoTime.getAsLong() + EVERY.toNanos();
+        }
+        return !isTooSoon;
     }
 }

@@ -79,6 +79,7 @@ class ConsistencyCheckTest {
         assertThat(compare()).isPresent();
         assertThat(check.letsItOpen(group)).isFalse();
         peers.replaceAll((_, digests) -> new Digests(digests.samples(), 5));
+        nowNanos += ConsistencyCheck.EVERY.toNanos();
         assertThat(check.letsItOpen(group)).isTrue();
 
         check.begin();
