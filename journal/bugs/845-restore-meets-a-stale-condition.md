@@ -19,12 +19,13 @@ The second is applied with the log's entry, so it holds against a deletion betwe
 
 | option | why not |
 | --- | --- |
-| An epoch of its own for every index | It would also cover an alias that moves. But each creation would take a second election, and a first write would not have `_primary_term` 1, as clients of OpenSearch see it |
+| An epoch of its own for every index | It would also cover an alias that moves. But a first write would not have `_primary_term` 1, as clients of OpenSearch see it |
 | Only the clock, with nothing remembered | An index can be made, deleted and made again within a second |
 | Record the epoch in a backup | It says nothing of the epochs that came after the backup |
 
 **Tests.** `FirstEpochsTest`, and `ReshapeTest.anIndexThatTakesAnothersPlace…` with the clock set back.
 
-**The cost.** Such an index takes a second election, to skip to its first term. On three nodes of a busy machine, `PUT` under a deleted name took 1.6 to 2.0 s, and 0.5 to 0.9 s under a new one, five times each in turn. Writes cost nothing more.
+**The cost.** At first such an index took a second election, to skip to its first term. On three nodes of a busy machine, `PUT` under a deleted name took 1.6 to 2.0 s, and 0.5 to 0.9 s under a new one, five times each in turn.
+Now a new group's log is given that term before it opens, and the two took 0.4 to 0.7 s and 0.5 to 0.7 s.
 
 **Left.** Two indices that were made apart both have term 1. So a condition that was read from one can be met by the other's rows, if an alias moves between them or one is restored under the other's name. Until `finish-upgrade`, a deleted name is not remembered.

@@ -117,6 +117,15 @@ public final class ClosedLog {
                 .build());
     }
 
+    /**
+     * As {@link RaftReplica#skipToTerm}, but before it opens, so that its first election is the only one.
+     *
+     * @param durable how far its machine is
+     */
+    public void skipToTerm(long term, Machine.Position durable) throws IOException {
+        folder.raiseTerm(term, durable);
+    }
+
     /** The last sound entry that would reach the machine, committed or not. Changes nothing. */
     public Optional<Machine.Position> lastSubmitted() throws IOException {
         List<Machine.Position> found = new ArrayList<>();

@@ -315,6 +315,15 @@ final class LogFolder {
         CheckedFile.replace(voteFile, ("term=" + term + "\nvotedFor=\n").getBytes(StandardCharsets.US_ASCII));
     }
 
+    /** Only while Ratis is not running. A log that has lost its term stays as it is, for {@link #prepare} to judge. */
+    void raiseTerm(long least, Machine.Position durable) throws IOException {
+        if (Files.notExists(root) && durable.index() < 0) {
+            begin(least);
+        } else if (term().orElse(least) < least) {
+            writeTerm(least);
+        }
+    }
+
     private long readPromise() throws IOException {
         return CheckedFile.read(promiseFile, Long.class).orElse(0L);
     }

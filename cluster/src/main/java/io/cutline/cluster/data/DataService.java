@@ -17,6 +17,7 @@ import io.cutline.metadata.GroupInfo;
 import io.cutline.metadata.IndexInfo;
 import io.cutline.metadata.MetadataView;
 import io.cutline.metadata.Timings;
+import io.cutline.raft.ClosedLog;
 import io.cutline.raft.CorruptReplicaException;
 import io.cutline.raft.RaftHost;
 import io.cutline.raft.RaftReplica;
@@ -121,8 +122,11 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
         Timeline timeline = new Timeline(gates);
         GroupMachine machine = new GroupMachine(folder, group, opener(index, group, failed), timeline, memory);
         try {
-            RaftReplica raft =
-                    raftHost.open(group.id(), ReplicaFolder.logIn(folder, group), group.members(), machine, failed);
+            Path log = ReplicaFolder.logIn(folder, group);
+            if (!group.started() && index.epoch() > 0) {
+                new ClosedLog(log, group.id()).skipToTerm(RaftReplica.firstTermOf(index.epoch()), machine.durable());
+            }
+            RaftReplica raft = raftHost.open(group.id(), log, group.members(), machine, failed);
             GroupLeader leader =
                     new GroupLeader(raft, machine, timeline, gate, holds, reads, wallClock, catalog.otherClocks());
             GroupReplica replica = new GroupReplica(
