@@ -4,6 +4,7 @@ import io.cutline.cluster.data.ApplyResentWrites;
 import io.cutline.cluster.data.ServeAfterLoss;
 import io.cutline.cluster.data.SkipLogOnStart;
 import io.cutline.cluster.meta.ForgetLoss;
+import io.cutline.cluster.recovery.CompareNothing;
 import io.cutline.cluster.recovery.JoinAnyPeer;
 import io.cutline.cut.LatestDoesNotWait;
 import io.cutline.cut.NewestReaders;
@@ -30,7 +31,7 @@ public enum PlantedBug {
     LATEST_DOES_NOT_WAIT(LatestDoesNotWait.class),
     SHARE_HELD_CUT(ShareHeldCut.class),
     RARE_CUTS(RareCuts.class),
-    SKIP_LOG_ON_START(SkipLogOnStart.class),
+    SKIP_LOG_ON_START(SkipLogOnStart.class, CompareNothing.class),
     SHARED_KEY_COUNTS_ONCE(SharedKeyCountsOnce.class),
     NO_FAILOVER(NoFailover.class),
     WRITE_ASKS_EVERY_GROUP(WriteAsksEveryGroup.class),
