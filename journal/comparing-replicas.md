@@ -39,7 +39,13 @@ Only the last was built.
 
 ## What shows it
 
-EVIDENCE
+- `DivergedReplicaTest` plants `misread-on-one-node`, by which one node parses 777 as 778 with the same numbers and sources. That replica is rebuilt once, its files are kept, health names it, and the sum is right. The test takes 42 s.
+- `ReplicaDigestsTest` has replicas commit, restart and install snapshots at random, over entries of mixed levels. `ConsistencyCheckTest` has the verdicts.
+- The fault check passed with no alarm through `kill`, `empty-disk`, `kill-all` and `old-disk`, beside external versions and restores (seed 702, once). Another run, which also had reshapes, was too much for its three cores and was ended in its second fault. It had logged 1,999 verdicts, and all agreed.
+- The planted `skip-log-on-start` parts replicas too, so it now turns the comparison off. It is the fault check that must catch it.
+
+**The cost.** To apply 100,000 documents of six fields to one shard took a median of 1.10 µs each at level 9 (0.64 to 1.31) and 1.09 µs at level 10 (0.84 to 1.20), in CPU time, ten times each in turn on busy cores. So it is under the noise, which is some 0.2 µs.
+A replica that takes writes also makes a call to each other voter every 10 s, for about 1 KB by the count of its fields. Nothing was timed on a cluster.
 
 ## Left
 
