@@ -64,7 +64,7 @@ public final class Admission {
     private static final Duration LEAST_EXCUSED_WAIT = Duration.ofSeconds(1);
 
     /** A new shape is taken to be short, as a new task is. */
-    private static final Cost UNKNOWN = new Cost(0, Duration.ofMillis(10).toNanos());
+    private static final Cost UNKNOWN = Cost.guessed(0, Duration.ofMillis(10).toNanos());
 
     /** Unless this many long queries are running, which a flood of new shapes would bring about. */
     private static final int MANY_LONG_QUERIES = 64;
@@ -186,8 +186,9 @@ public final class Admission {
             Lane lane = isLong ? door.longLane : door.shortLane;
             Ticket ticket =
                     new Ticket(this, door.team, shape, known.orElse(UNKNOWN).cpuNanos(), now());
+            ticket.outlastingNanos = known.orElse(UNKNOWN).outlastingNanos();
             usualLoad.noteArrival(shape, CpuScheduler.isUpkeep(), now());
-            if (lane.waiting() == 0 && lane.hasRoom()) {
+            if ((lane.waiting() == 0 && lane.hasRoom()) || lane.lendPlace(ticket, now())) {
                 run(ticket, lane);
                 ticket.letRun();
                 return ticket;
@@ -332,7 +333,7 @@ public final class Admission {
             }
             if (began) {
                 coldStart.noteEnd(ticket, now());
-                costs.asMap().merge(ticket.shape, new Cost(ticket.ranNanos, ticket.cpuNanos), Cost::towards);
+                costs.asMap().merge(ticket.shape, Cost.measured(ticket.ranNanos, ticket.cpuNanos), Cost::towards);
             }
         }
         admitWaiting();
@@ -392,6 +393,7 @@ public final class Admission {
             for (TeamDoor door : doors) {
                 if (door.waiting() > 0) {
                     door.lanes.forEach(lane -> admit(lane, lane::poll, admitted));
+                    admit(door.longLane, () -> door.longLane.pollBorrower(now()), admitted);
                 }
             }
             if (waitingForMemory() > 0) {
@@ -443,7 +445,10 @@ public final class Admission {
                     door.longLane.window.adopt();
                     // Those that follow should not have to wait for its end. It is taken to be half way.
                     costs.asMap()
-                            .merge(ticket.shape, new Cost(2 * ticket.ranNanos, ticket.expectedNanos), Cost::towards);
+                            .merge(
+                                    ticket.shape,
+                                    Cost.guessed(2 * ticket.ranNanos, ticket.expectedNanos),
+                                    Cost::towards);
                 }
             }
         }

@@ -2,17 +2,21 @@ package io.cutline.exec.admission;
 
 import io.cutline.core.cpu.Team;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
  * The queries that share one {@link Window}, and those that wait for it. For the holder of {@link Admission}'s lock.
  *
  * <p>Three quarters of the window go in order of arrival, so that no kind of query starves. The other quarter is for those that take
- * less than half as much CPU as the ones they would wait behind.
+ * less than half as much CPU as the ones they would wait behind. A few queries that run for minutes would leave no turns to share, so
+ * each of those lends its place to far lighter ones, which pass it on the workers anyway.
  */
 final class Lane {
     private static final double MOST_CREDIT_NANOS = 1e8;
@@ -126,6 +130,57 @@ final class Lane {
                                 running.stream().anyMatch(other -> other.team().equals(ticket.team()))));
         next.ifPresent(ordinary::remove);
         return next;
+    }
+
+    /** Lends a place of the full window to a ticket that does not wait yet, if it can. */
+    boolean lendPlace(Ticket ticket, long nowNanos) {
+        return lenders(nowNanos)
+                .filter(some -> some.lendTo(ticket, queueFor(ticket)))
+                .isPresent();
+    }
+
+    /** Takes out of its queue a ticket that can be lent a place of the full window. */
+    Optional<Ticket> pollBorrower(long nowNanos) {
+        Optional<Lenders> lenders = waiting() == 0 ? Optional.empty() : lenders(nowNanos);
+        if (lenders.isPresent()) {
+            for (Queue queue : List.of(light, ordinary)) {
+                for (Ticket ticket : queue.tickets) {
+                    if (lenders.get().lendTo(ticket, queue)) {
+                        queue.remove(ticket);
+                        return Optional.of(ticket);
+                    }
+                }
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** The oldest queries, as many as must lend their places for one more to have room. Empty unless so many have run for long. */
+    private Optional<Lenders> lenders(long nowNanos) {
+        Set<Integer> shapes = new HashSet<>();
+        int lacking = overrun() + 1;
+        for (Ticket ticket : running) {
+            long ranNanos = nowNanos - ticket.sinceNanos;
+            if (ranNanos < Cost.LEAST_OUTLASTING_NANOS) {
+                break;
+            }
+            if (!ticket.borrows) {
+                shapes.add(ticket.shape);
+                if (--lacking == 0) {
+                    return Optional.of(new Lenders(shapes, ranNanos));
+                }
+            }
+        }
+        return Optional.empty();
+    }
+
+    private record Lenders(Set<Integer> shapes, long leastRanNanos) {
+        /** One of their own shapes is no lighter, however long a backlog has made them run. */
+        boolean lendTo(Ticket ticket, Queue queue) {
+            ticket.borrows = ticket.outlastingNanos <= leastRanNanos && !shapes.contains(ticket.shape);
+            queue.admitted += ticket.borrows ? 1 : 0;
+            return ticket.borrows;
+        }
     }
 
     /** Takes the next ticket out of its queue, if there is room for it. */

@@ -41,6 +41,12 @@ public final class Ticket implements AutoCloseable {
     /** How many its queue had admitted when it came. */
     long admittedBefore;
 
+    /** As {@link Cost#outlastingNanos}. */
+    long outlastingNanos = Long.MAX_VALUE;
+
+    /** Whether it runs in a place that another has {@linkplain Lane#lendPlace lent} it. */
+    boolean borrows;
+
     /** Whether it has begun, and waited too long for its turn. */
     boolean overdue;
 

@@ -130,6 +130,40 @@ class AdmissionTest {
     }
 
     @Test
+    void aWindowFullOfQueriesThatRunForMinutesLendsTheirPlacesToFarLighterOnes() {
+        teach(1, Duration.ofMillis(250));
+        teach(2, Duration.ofMillis(250));
+        teach(3, Duration.ofSeconds(30));
+        delay = new QueueDelay(0, 1_000_000_000);
+        List<Ticket> endless = enter(6, Duration.ZERO);
+        for (int step = 0; step < 10; step++) {
+            sim.run(Duration.ofMillis(300));
+            teach(4, Duration.ofMillis(1));
+        }
+        assertThat(begun(endless)).isEqualTo(6);
+        assertThat(admission.longWindow()).isEqualTo(4);
+
+        Ticket sameShape = admission.enter(Team.NOBODY, 1, Duration.ZERO);
+        Ticket heavy = admission.enter(Team.NOBODY, 3, Duration.ZERO);
+        List<Ticket> light = Stream.generate(() -> admission.enter(Team.NOBODY, 2, Duration.ZERO))
+                .limit(10)
+                .toList();
+        assertThat(begun(light)).isEqualTo(4);
+
+        light.getFirst().close();
+        sim.run(Duration.ofSeconds(20));
+        assertThat(begun(light)).as("borrowed places are not lent again").isEqualTo(5);
+        assertThat(heavy.admitted()).isNotDone();
+        assertThat(sameShape.admitted()).isNotDone();
+    }
+
+    private void teach(int shape, Duration cpu) {
+        try (Ticket ticket = admission.enter(Team.NOBODY, shape, Duration.ZERO)) {
+            ticket.used(cpu.toNanos());
+        }
+    }
+
+    @Test
     void queriesWhoseClientsStopReadingTakeNoRoom() {
         delay = FULL;
         List<Ticket> tickets = enter(100, Duration.ZERO);

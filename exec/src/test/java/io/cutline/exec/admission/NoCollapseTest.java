@@ -95,6 +95,21 @@ class NoCollapseTest {
         });
     }
 
+    /** Among many nodes even a quick join is long by its CPU, and so shares its window with any report. */
+    @Test
+    void longQueriesGoOnBesideReportsThatFillTheirWindowForMinutes() {
+        Seeds.run(4, 4, seed -> {
+            SimulatedLoad load = new SimulatedLoad(seed);
+            Kind join = new Kind(8, 1, 250);
+            load.offer(List.of(join), 20, ofSeconds(60));
+            load.sim.run(ofSeconds(10));
+            load.offer(List.of(new Kind(9, 1, 60_000)), 4, ofSeconds(10));
+            load.sim.run(ofSeconds(400));
+            assertThat(load.sent(25, 60, join::equals)).hasSizeGreaterThan(500).allMatch(Outcome::answered);
+            assertThat(millisAt(0.99, load.sent(25, 60, join::equals))).isLessThan(1000);
+        });
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {180, 400})
     void nodesThatScanForThemselvesLetInNoMoreThanTheirOwnCoresCanRun(int cpuMillis) {
