@@ -65,7 +65,6 @@ final class Scans implements PhysicalPlanner.Counts {
     /** Documents are spread by a hash of their id, so any few shards are a fair sample of an index. */
     private static final int SAMPLED_SHARDS = 2;
 
-    private static final int FEW_SHARDS_PART = 4;
     private static final IdentityHashMap<Expr, Expr> NO_FILTERS = new IdentityHashMap<>();
 
     private static final long MOST_BYTES_SENT = 1L << 30;
@@ -365,20 +364,6 @@ final class Scans implements PhysicalPlanner.Counts {
     /** Whether workers could be sent this table. */
     boolean canSend(BuildSide table) {
         return table instanceof InMemoryTable held && held.sizeInBytes() <= mostBytesSent;
-    }
-
-    /**
-     * Some shards that hold about this share of an index, and that other coordinators are unlikely to choose. Empty unless they
-     * are a small part of it, and it lies in several groups.
-     */
-    Optional<Pipeline.Shards> fewShards(String name, double share) {
-        IndexInfo index = query.indices().get(name);
-        int shards = index.settings().shards();
-        int count = (int) Math.ceil(share * shards);
-        int from = Math.min(NodeHash.of(coordinator.self(), index.settings().shards()), shards - count);
-        return index.groups().size() >= FEW_SHARDS_PART && FEW_SHARDS_PART * count <= shards
-                ? Optional.of(new Pipeline.Shards(from, from + count))
-                : Optional.empty();
     }
 
     int shardsOf(String name) {
