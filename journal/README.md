@@ -68,6 +68,9 @@ Every entry is listed below by subject, with the earlier or more basic ones firs
 - [The join index on a worker: slabs](join-index-layout.md). *Partly reversed: slabs are no longer by origin shard.*
 - [One layout for all of an origin's shards, by classes of keys](layout-by-classes.md)
 - [Cheaper scans of a join index](cheaper-scans.md)
+- [Running sums that had no room](sums-without-room.md)
+- [One round to the selective side for each cut](class-summaries.md)
+- [The rounds after the first scan of the large side](later-rounds.md)
 - [Joins by numbers, in the engine](join-index-engine.md)
 - [A set of keys as classes](class-sets.md)
 - [A burst of changes to the small side](bursts.md)
@@ -86,6 +89,8 @@ Every entry is listed below by subject, with the earlier or more basic ones firs
 - [A tree for scans](query-tree.md)
 - [One exchange](one-exchange.md)
 - [The tail](tail-latency.md). *Partly reversed: its pings were replaced in [peer-health](peer-health.md).*
+- [Large buyers ran twice](large-buyers-ran-twice.md)
+- [Twins on uneven machines](uneven-twins.md)
 - [Light joins: the fixed cost, and what happens near saturation](light-joins.md). *Partly reversed: its pacer was replaced in [scheduler](scheduler.md).*
 - [Prepared plans and programs](prepared-programs.md)
 - [One scheduler, and admission at the door](scheduler.md)
@@ -95,6 +100,7 @@ Every entry is listed below by subject, with the earlier or more basic ones firs
 - [Batches bounded in bytes](bounded-batches.md). *Partly reversed: its budgets got a parent in [memory-pool](memory-pool.md).*
 - [One memory pool, and idle cursors](memory-pool.md)
 - [Pauses, memory and the cost of writes](pauses.md)
+- [The longest pause, and what else the collector costs](the-longest-pause.md)
 
 ## Cold starts
 
@@ -113,6 +119,7 @@ Every entry is listed below by subject, with the earlier or more basic ones firs
 - [Sustained writes](sustained-writes.md)
 - [When to checkpoint](checkpoints.md)
 - [Cheaper writes](cheaper-writes.md)
+- [Fewer entries, and fewer wakes for each](fewer-entries-and-wakes.md)
 - [Quicker loading](quicker-loading.md)
 - [Write amplification](write-amplification.md)
 - [Opening early](opening-early.md). *Partly reversed: [the ports wait for the usual load](bugs/750-restart-refuses-the-usual-load.md).*
@@ -141,6 +148,7 @@ Every entry is listed below by subject, with the earlier or more basic ones firs
 - [Keeping the sets through growth and a zone's loss](lasting-sets.md)
 - [More replicas, as learners](learners.md)
 - [Small indices on every coordinator](guests.md)
+- [A group for each set](a-group-for-each-set.md)
 - [Splitting a group](splitting-groups.md). *Built, and left out.*
 - [Forming a cluster](forming-a-cluster.md)
 
@@ -159,6 +167,7 @@ Every entry is listed below by subject, with the earlier or more basic ones firs
 - [Files that rot while a node runs](rotting-files.md)
 - [Known losses, and keeping what is sound](known-losses.md)
 - [Witnesses: noticing a group that has gone back](witnesses.md)
+- [Comparing replicas](comparing-replicas.md)
 - [Gates, tickets and witnesses before an upgrade is finished](before-the-upgrade-is-finished.md)
 - [What deletes data](what-deletes-data.md)
 - [A replica's life as a pure function](replica-life.md)
@@ -213,6 +222,7 @@ Every entry is listed below by subject, with the earlier or more basic ones firs
 - [An eighth, pushed by a burst and the wide mix](an-eighth-pushed.md)
 - [The whole of Harborline, with three replicas](the-whole.md)
 - [Where the time goes](where-the-time-goes.md)
+- [The whole, two builds in turn](the-whole-in-turn.md)
 - [`standard` got slower](standard-after-the-new-layout.md)
 - [Where a join's time goes on the reference set-up](a-join-on-the-reference.md)
 
