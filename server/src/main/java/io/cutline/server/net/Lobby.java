@@ -39,7 +39,9 @@ final class Lobby {
     /** A connection's place. */
     static final class Guest {
         private final Consumer<Duration> work;
-        private final long sinceNanos;
+
+        /** Since when its client has waited for the node. */
+        private volatile long sinceNanos;
 
         private Guest(Consumer<Duration> work, long sinceNanos) {
             this.work = work;
@@ -82,6 +84,7 @@ final class Lobby {
             if (!sending.remove(guest)) {
                 return;
             }
+            guest.sinceNanos = nanoTime.getAsLong();
             ready.add(guest);
         }
         starters.execute(this::startIfDue);
@@ -92,7 +95,16 @@ final class Lobby {
     }
 
     private synchronized Guest poll() {
-        return ready.isEmpty() && !sending.isEmpty() ? sending.removeFirst() : ready.poll();
+        if (!ready.isEmpty() || sending.isEmpty()) {
+            return ready.poll();
+        }
+        Guest guest = sending.removeFirst();
+        guest.sinceNanos = nanoTime.getAsLong();
+        return guest;
+    }
+
+    private synchronized int crowd() {
+        return ready.size();
     }
 
     private synchronized int size() {
@@ -139,14 +151,14 @@ final class Lobby {
 
     /** A connection that got its thread promptly keeps it, so that a flood of new ones does not hold up those that were there before. */
     boolean wantsThreadOf(Duration waited) {
-        return waited.compareTo(PROMPT) > 0 && size() > 0;
+        return waited.compareTo(PROMPT) > 0 && crowd() > 0;
     }
 
     /** Whether a write that has waited so long is refused. */
     boolean sheds(Duration waited) {
-        if (waited.compareTo(PROMPT) > 0 && size() >= CROWD / 8) {
+        if (waited.compareTo(PROMPT) > 0 && crowd() >= CROWD / 8) {
             writesQueueUntilNanos = nanoTime.getAsLong() + PATIENCE.toNanos();
         }
-        return waited.compareTo(PATIENCE) > 0 && size() >= CROWD;
+        return waited.compareTo(PATIENCE) > 0 && crowd() >= CROWD;
     }
 }

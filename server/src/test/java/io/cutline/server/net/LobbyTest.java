@@ -85,6 +85,7 @@ class LobbyTest {
         assertThat(status(whole)).isEqualTo(200);
 
         for (Socket socket : halfSent) {
+            startThreadAfter(Duration.ZERO);
             socket.getOutputStream().write('}');
         }
         for (Socket socket : halfSent) {
@@ -113,6 +114,25 @@ class LobbyTest {
         await().atMost(PATIENCE).until(() -> !unstarted.isEmpty());
         unstarted.remove().run();
         assertThat(served).containsExactly("quick", "slow", "stalled");
+    }
+
+    @Test
+    void theTimeThatClientsTakeToSendIsNoWaitAndMakesNoCrowd() {
+        List<Duration> waits = new ArrayList<>();
+        Lobby lobby = new Lobby(Runnable::run, work -> new Thread(() -> unstarted.add(work)), nanos::get);
+        List<Lobby.Guest> guests = new ArrayList<>();
+        for (int i = 0; i <= Lobby.CROWD; i++) {
+            guests.add(lobby.enter(waits::add, true));
+        }
+        nanos.addAndGet(Duration.ofSeconds(5).toNanos());
+        lobby.hasSent(guests.getFirst());
+        assertThat(lobby.sheds(Duration.ofSeconds(2))).isFalse();
+
+        nanos.addAndGet(Duration.ofMillis(7).toNanos());
+        await().atMost(PATIENCE).until(() -> !unstarted.isEmpty());
+        unstarted.remove().run();
+        assertThat(waits.removeFirst()).isEqualTo(Duration.ofMillis(7));
+        assertThat(waits).hasSize(Lobby.CROWD).containsOnly(Duration.ZERO);
     }
 
     @Test
