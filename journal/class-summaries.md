@@ -69,6 +69,11 @@ The fault check ran on four nodes with a holder forced, through two kills, two p
 
 Three nodes that 5ab525a0 had loaded answered rightly with two of them on this build, by the old round. With all three, and the upgrade unfinished, they used a holder.
 
+## A holder on a slow machine
+
+On [the whole](the-whole-in-turn.md), the holder's machine had over half its time stolen in one run. The step that had taken 3.6 ms then took 11.8, where the old round took 7.5, and nine joins in ten waited for that one node.
+A holder whose [pace](uneven-twins.md) is over twice its siblings' now gives way to its stand-in. `ClassJoinTest.anotherHolderStandsInForOneOnASlowMachine` failed without that.
+
 ## What is left
 
 - `search` and `idle`, a tenth of the joins, go by numbers and still ask every set.

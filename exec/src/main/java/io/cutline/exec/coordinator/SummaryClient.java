@@ -165,6 +165,9 @@ final class SummaryClient {
     }
 
     private static boolean isFit(Peer peer) {
-        return peer.hasBeenWellFor(Peer.PROBATION) && !peer.isOverloaded() && !peer.isSuspect();
+        return peer.hasBeenWellFor(Peer.PROBATION)
+                && !peer.isOverloaded()
+                && !peer.isSuspect()
+                && !peer.isLastinglySlow();
     }
 }

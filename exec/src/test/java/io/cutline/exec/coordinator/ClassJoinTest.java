@@ -299,6 +299,17 @@ class ClassJoinTest {
         }
     }
 
+    @Test
+    void anotherHolderStandsInForOneOnASlowMachine() throws IOException {
+        try (Tuning.Applied _ = withSummaries()) {
+            start(TestCluster.SETTINGS.with(KeyNumbering.ON), (_, store) -> store.joinIndices());
+            String holder = awaitSharedSummary();
+            cluster.health("n3").peer(holder).paced(3);
+
+            assertThat(awaitSharedSummary()).isNotEqualTo(holder);
+        }
+    }
+
     /** As a node of an earlier build does. */
     @Test
     void holdersThatRefuseAreNotTakenForLost() throws IOException {

@@ -310,6 +310,10 @@ public class TestCluster implements AutoCloseable {
         return new Cut(1, cut().indices(), 0, List.of(), Optional.of(new Cut.Name("named", pin)));
     }
 
+    PeerHealth health(String node) {
+        return nodes.get(node).host().health();
+    }
+
     Transport transport(String node) {
         return nodes.get(node).host().transport();
     }

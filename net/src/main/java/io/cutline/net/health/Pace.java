@@ -34,6 +34,11 @@ final class Pace {
         atNanos = nowNanos;
     }
 
+    /** Whether it has taken twice as long as the others. That does not fade, but ends once the node should have been tried again. */
+    boolean isSlow(long nowNanos) {
+        return meanLogarithm > Math.log(2) && nowNanos - atNanos < 2 * FADE_NANOS;
+    }
+
     /** Nothing, for a node that is yet to be tried. */
     double nanos(long nowNanos) {
         return samples == 0 ? 0 : USUAL_NANOS * Math.exp(meanLogarithm + (atNanos - nowNanos) / FADE_NANOS);

@@ -273,6 +273,10 @@ public final class Peer {
         }
     }
 
+    public synchronized boolean isLastinglySlow() {
+        return pace.isSlow(clock.nanoTime());
+    }
+
     private void delayAll(long nanos, long nowNanos) {
         loads.values().forEach(load -> delay(load, nanos, nowNanos));
     }
