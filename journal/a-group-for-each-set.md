@@ -34,6 +34,12 @@ The host withheld 15 CPU-seconds from the first run. So the chosen rule gains 3 
 Such an index spreads over more sets only by a reshape, where it could double before. Nodes that are added still take whole groups of it, and of the others. The number now depends on which indices were there first.
 Clusters of under six nodes, those with a node to spare, and indices that exist are as they were.
 
+## Against the release
+
+[The manual](../docs/performance.md#the-reference-set-up) has 96a0eb48 in turn with 5ab525a0. It has [the shared entries](fewer-entries-and-wakes.md) too, which were widened after the runs above, and which must be most of the gain.
+In the pairs that the host left alone, the nodes' CPU was 0.74, 0.64 and 0.65 of the release's on `helpdesk`, 0.70 on `bank` and 0.73 on `rides`. **So the target of 0.7 is met on average by `helpdesk`, barely by `bank`, and missed by `rides`.** The two spoiled pairs had 0.84 and 0.91.
+Bulks now wait for each other, so their median is up to 10 ms worse than the release's. These schemas have no `--unkind`, and ran with their own writes.
+
 ## What stands in the way
 
-With twelve groups, 363 bulks a second still cost about ten cores. Each entry passes through the threads for documents, the network, holds, the log, its followers and applying, and on a virtual machine each wake is dear.
+With twelve groups, all but the queries and the compilers still took about ten cores, for 363 bulks a second. Each entry passes through the threads for documents, the network, holds, the log, its followers and applying, and on a virtual machine each wake is dear.

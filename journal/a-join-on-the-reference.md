@@ -110,7 +110,7 @@ Heaps with that floor are now taken whole and kept (1f489801). They are not touc
 
 ## The last timing
 
-[The manual](../docs/performance.md#the-reference-set-up) has 09c368c4 against cb06021e. The median is an eighth lower, but **p99 and the busy cores are worse than the release's** in both runs on a quiet host, where 7f302f4d was level.
+[The raw lines](../results/reference.txt) have 09c368c4 against cb06021e. The median is an eighth lower, but **p99 and the busy cores are worse than the release's** in both runs on a quiet host, where 7f302f4d was level.
 
 - The builders fell from 0.7 cores to 0.47, once small slabs were rewritten less often. The compilers had 1.6 where 7f302f4d's had 1.1, and we do not know why.
 - Pauses were 15 to 17 ms, and the longest 39 or 40 in every run, where 7f302f4d's were 24 to 27. Taking the whole heap may be the cause. It was not timed by itself after a load. In a flood there were about 60 pauses in place of 100.

@@ -51,6 +51,11 @@ Most updates keep their key, and the new row has just been added. So in b6900613
 By the benchmark's mix that spares 25 of every 60 reads, since the rest are deletes. **It has not been timed at a size that outgrows the page cache,** and on `standard` those reads are under 0.25% of the CPU.
 The property tests pass with it, but all their 1,372 guesses were right. The test of a wrong guess never got the key's column out of the cache, and so passed without the check too. It needs both before it is merged.
 
+## Against 09c368c4
+
+[The manual](../docs/performance.md#the-reference-set-up) has 96a0eb48 in turn with it on `standard`. **The target of no worse is missed.** The median is an eighth to a quarter lower, but the nodes use 5 to 12% more cores in all three pairs, and p99 was 24 ms against 22 in the only pair from which the host withheld nothing.
+These runs were not profiled. Earlier ones had the excess in the compilers, the join index's upkeep and the threads that send writes. The pauses beside analysts were not timed again.
+
 ## What stands in the way
 
 - About 15 MB a second survive on each node. Of what is allocated, queries have 48%, the join index's upkeep 23%, and applying writes about 15%.
