@@ -221,8 +221,9 @@ Every entry is listed below by subject, with the earlier or more basic ones firs
 - [An eighth of Harborline, with three replicas](an-eighth-with-replicas.md)
 - [An eighth, pushed by a burst and the wide mix](an-eighth-pushed.md)
 - [The whole of Harborline, with three replicas](the-whole.md)
-- [Where the time goes](where-the-time-goes.md)
+- [The whole, with the layout by classes](the-whole-by-classes.md)
 - [The whole, two builds in turn](the-whole-in-turn.md)
+- [Where the time goes](where-the-time-goes.md)
 - [`standard` got slower](standard-after-the-new-layout.md)
 - [Where a join's time goes on the reference set-up](a-join-on-the-reference.md)
 

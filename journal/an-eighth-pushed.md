@@ -52,7 +52,7 @@ The next step is to find which columns are evicted and built again, and what the
 
 ## Where the time goes
 
-bd13111c, settled, from 2,400 timelines and `/proc`. Times are the mean of the middle tenth of joins, and then of the slowest 1%. [The whole's table](where-the-time-goes.md) says how the limits were counted.
+bd13111c, settled, from 2,400 timelines and `/proc`. Times are the mean of the middle tenth of joins, and then of the slowest 1%. [The whole's table](the-whole-by-classes.md) says how the limits were counted.
 
 | phase | took | limit | half done | the last | computing | sending | waiting | why the last were last |
 | --- | --- | --- | ---: | ---: | ---: | ---: | --- | --- |

@@ -1,6 +1,6 @@
 # A burst of changes to the small side
 
-**The problem.** On [the whole](where-the-time-goes.md), an hour's supplier changes in 28 s had 96% of joins refused for 70 s, and some for four minutes. The layout before [classes](layout-by-classes.md) had borne that with a p99 of 144 ms.
+**The problem.** On [the whole](the-whole-by-classes.md), an hour's supplier changes in 28 s had 96% of joins refused for 70 s, and some for four minutes. The layout before [classes](layout-by-classes.md) had borne that with a p99 of 144 ms.
 
 **The smallest size that we tried shows it:** one node with 42 million orders and 30 million suppliers, on five cores of a machine at a load of 130. It gets 1.8 million changes as fast as it can take them, and then at once 200 joins a second beside 10,000 writes.
 Before the change, not one join went by classes for 20 s, and 56% of a minute's were refused. Tests shared the cores in that run, so it shows the kind of fault and not its size.

@@ -37,7 +37,7 @@ CPU-ms a query at e3577a30, each kind alone just after a minute of writes. They 
 | A slab is rewritten once its disorder has cost scans as much as that will, and then without waiting for idle cores | The shares were fixed, whether a slab was read a hundred times a second or never | not measured by itself |
 | A new run takes over its rows' homes in further joins, and skips the keys whose bounds it would not raise | To look each buyer up again was a fifth of a rewrite | not measured by itself |
 | A count of the members with no rows does not list them | The coordinator wrote a place for each of a million | a fifth of what was left of `idle`, by its profile |
-| Runs that lack their homes in a further join get them on half the cores, without waiting for idle ones | On [real machines](where-the-time-goes.md) that took minutes after a build, while `threeway` kept the cores busy | not measured |
+| Runs that lack their homes in a further join get them on half the cores, without waiting for idle ones | On [real machines](the-whole-by-classes.md) that took minutes after a build, while `threeway` kept the cores busy | not measured |
 | Names are laid out by number after a 32nd of them has been read, and not an eighth | A stored name costs 13 µs | 1.3 of `latest`, four times as soon |
 
 `HomeZones` is the study's "code in each row", without its classes. A zone is only a range of homes, and the test only spares rows, so nothing in it can be stale. A member that has left its class makes its old zone worth reading.

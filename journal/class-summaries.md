@@ -2,7 +2,7 @@
 
 ## The problem
 
-On [48 machines](where-the-time-goes.md) three joins in four first asked sixteen sets of suppliers' replicas which [classes](class-sets.md) pass their filter. Each worked for half a millisecond, and the join waited 13 ms for the last.
+On [48 machines](the-whole-by-classes.md) three joins in four first asked sixteen sets of suppliers' replicas which [classes](class-sets.md) pass their filter. Each worked for half a millisecond, and the join waited 13 ms for the last.
 At 300 joins a second that is about 3,500 calls a second, for ten different states of the suppliers.
 
 ## Options

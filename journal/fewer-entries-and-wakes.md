@@ -2,7 +2,7 @@
 
 ## The problem
 
-On [48 machines](where-the-time-goes.md), 20,000 writes a second took 50 cores, and doing nothing took 24 of those. A bulk of 550 documents goes to 112 groups, so each group made about 30 entries a second, of six documents each.
+On [48 machines](the-whole-by-classes.md), 20,000 writes a second took 50 cores, and doing nothing took 24 of those. A bulk of 550 documents goes to 112 groups, so each group made about 30 entries a second, of six documents each.
 An entry costs three syncs, two checks of the term, two appends and about 25 wakes, whatever it holds. [Group commit](group-commit.md) hardly helps, since an entry is answered before the next bulk comes.
 
 ## How it was measured

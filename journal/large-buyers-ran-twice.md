@@ -12,7 +12,7 @@ So the mix's 99th percentile by rows is about 6,500, and `buyer`'s own about 250
 
 ## A wrong guess: they queue for memory
 
-[The table](where-the-time-goes.md) read that from the timelines' `admitted`. But that is when a query was last let in. `buyer` is nearly always brief, so it runs on its connection's thread, which can keep 4 MB of rows.
+[The table](the-whole-by-classes.md) read that from the timelines' `admitted`. But that is when a query was last let in. `buyer` is nearly always brief, so it runs on its connection's thread, which can keep 4 MB of rows.
 One with over about 90,000 rows had all its tasks run, outgrew that, and **started over.** On `slice`, a buyer of 172,000 rows was "admitted" after 119 to 140 ms of its 242 to 291, and nothing had queued.
 If its first rows took over 200 ms, it wrote them to disk instead, which a profile of real-size nodes shows. Smaller ones gave no row until they had all.
 

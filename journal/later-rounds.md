@@ -2,7 +2,7 @@
 
 ## The problem
 
-On [the whole](where-the-time-goes.md) a round to sixteen nodes took 13 ms for half a millisecond of work. `top` took four, and `latest` three. We listed each kind's rounds, to remove all that could go.
+On [the whole](the-whole-by-classes.md) a round to sixteen nodes took 13 ms for half a millisecond of work. `top` took four, and `latest` three. We listed each kind's rounds, to remove all that could go.
 
 **No round to sixteen nodes could be taken from the mix.** One call went from a tenth of its joins, and one wide round from a query of the wide mix.
 

@@ -10,7 +10,7 @@ It was written down before the machines were borrowed. [An eighth](an-eighth-wit
 
 ## What happened
 
-It took 367 core-hours and one build, 8d100c71, with no change on the machines. `docs/capacity.md` had the figures as of ce44e953, before [the next run](where-the-time-goes.md), and [these](../results/full-size.txt) are the raw lines.
+It took 367 core-hours and one build, 8d100c71, with no change on the machines. `docs/capacity.md` had the figures as of ce44e953, before [the next run](the-whole-by-classes.md), and [these](../results/full-size.txt) are the raw lines.
 
 1. **p99 was 136 ms.** In the first 195 s, which had the wave of renumbering, it was 144 in 178 cores. Afterwards it was 111 in 140.
 2. **One node's loss does not show in the joins' p99.** On the eighth a kill gave 441 ms, but there the two twins also had half of all suppliers and writes.

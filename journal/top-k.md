@@ -80,7 +80,7 @@ matches NULL, and accepting a tie with the last row. Each was caught.
 
 ## The first keys by a total, in one scan
 
-At real size [two rounds in three](where-the-time-goes.md) wait for the last of sixteen nodes, and `top` took four: classes, bounds, the candidates' rows, and their exact join.
+At real size [two rounds in three](the-whole-by-classes.md) wait for the last of sixteen nodes, and `top` took four: classes, bounds, the candidates' rows, and their exact join.
 Rows are spread by a hash, so the first keys are among the largest on every worker, and their bounds are then their totals. The bounds now also count who named each key, and [`WholeTotals`](../exec/src/main/java/io/cutline/exec/coordinator/WholeTotals.java) takes those that all did.
 If they do not prove the answer, the other rounds follow as before, at the same cut. It serves joins by classes whose groups hold only the key and one sum or count. No message changed.
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-On [the whole](where-the-time-goes.md), hosts took from nothing to over three of a machine's eight cores, for minutes on end. A request to a crowded machine was 4 to 6 ms longer on the way, and computed for twice as long.
+On [the whole](the-whole-by-classes.md), hosts took from nothing to over three of a machine's eight cores, for minutes on end. A request to a crowded machine was 4 to 6 ms longer on the way, and computed for twice as long.
 Each round waits for the last of sixteen, and each of those could have gone to any of three twins.
 
 The selector knew a twin only by the time that it had lately lost there, which fades within a second. That is right for a queue. But a coordinator asks a set some fifteen times a second, so it tried the slow twins again and again, and nearly every round had one.
@@ -58,4 +58,4 @@ So a request is now no reason for a probe until it is as old as requests usually
 
 **A set of three crowded machines.** With 40% crowded, two clusters in three have one, and it sets both the rounds' time and the most joins a second. The pace does nothing for it: see the row for 1,500.
 Replicas that overlap would spread its load: with a node's groups in two sets, no three machines would carry a sixteenth alone. But a node would then have four peers, and a join index would be walked for half of its rows at nearly the whole cost, by twice the requests.
-[A set's request](where-the-time-goes.md) is most of a join's CPU, so we expect that to cost more than the 31% of idle cores that it could win. It is cheaper to have the placement swap a lastingly slow machine with one of a quick set. That moves 13 GB, and builds a join index.
+[A set's request](the-whole-by-classes.md) is most of a join's CPU, so we expect that to cost more than the 31% of idle cores that it could win. It is cheaper to have the placement swap a lastingly slow machine with one of a quick set. That moves 13 GB, and builds a join index.

@@ -345,6 +345,7 @@ Whatever a client can make large or many is charged to the memory pool.
 - 900: [`_mget`s of missing indices with long names ended the node](900-mget-keeps-unknown-names.md)
 - 901: [Two dashboards that take turns drop the only join index](901-two-dashboards-drop-the-join-index.md)
 - 902: [On busy cores, half-sent requests hold up whole ones](902-half-sent-requests-hold-up-whole-ones.md)
+- 903: [At real size, a node that returns stalls other nodes' joins (open)](903-a-returning-origin-stalls-joins.md)
 - 950: [Bulks that arrived slowly got 429, with no flood](950-slow-senders-get-429.md)
 - 930: [After ten quiet minutes, a few queries took the main join index apart](930-a-quiet-spell-costs-the-join-index.md)
 - 931: [On a full heap, every charge of a query sorted all cached columns](931-every-charge-sorts-the-columns.md)
