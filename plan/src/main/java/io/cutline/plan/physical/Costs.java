@@ -72,6 +72,15 @@ final class Costs {
     /** A join index tests a row, as one bit of a word. */
     static final double PER_MASKED_ROW = 2;
 
+    /** Classes cost an origin nothing for each member, and lie together on a worker. Both are fitted in {@code journal/later-rounds.md}. */
+    static final double PER_CLASS_MEMBER_ON_WORKER = 0.5;
+
+    /** Most such rows are passed over by the bound of a sort. */
+    static final double PER_SIFTED_CLASS_ROW = 0.25;
+
+    /** Fewer members are cheap in any form, and not worth the samples that tell which they would take. */
+    static final double MANY_MEMBERS = 100_000;
+
     /** To send and to receive. */
     private static final double PER_BYTE = 20;
 

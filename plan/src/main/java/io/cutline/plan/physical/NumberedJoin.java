@@ -190,10 +190,14 @@ public record NumberedJoin(
     }
 
     private static boolean isNearlyUnique(Pipeline.Scan origin, Column key, PhysicalPlanner.Counts facts) {
+        return isNearlyUnique(origin.index(), key, documents(origin), facts);
+    }
+
+    static boolean isNearlyUnique(String index, Column key, double documents, PhysicalPlanner.Counts facts) {
         if (key.equals(Column.ID)) {
             return true;
         }
-        ColumnStatistics values = facts.statistics(origin.index(), key, documents(origin));
+        ColumnStatistics values = facts.statistics(index, key, documents);
         return values.most() * Costs.MEMBERS_PER_KEY >= values.rows() * values.present();
     }
 

@@ -27,6 +27,9 @@ final class TopNPushdownCosts {
     /** The share of the sorted scan's rows that survive the joins. */
     private final double surviving;
 
+    /** Whether one side would sift the rows, and send its many keys as classes. */
+    private final boolean byClasses;
+
     private double wholeCost;
 
     /** @param lineage of the first sort key in {@code input} */
@@ -64,6 +67,13 @@ final class TopNPushdownCosts {
                 wholeCost += ofMeeting(partner.plan(), (long) rows);
             }
         }
+        byClasses = keys.size() == 1 && goAsClasses(keys.getFirst(), estimates.counts());
+    }
+
+    private static boolean goAsClasses(Keys some, PhysicalPlanner.Counts counts) {
+        return some.numbered()
+                && some.rows() >= Costs.MANY_MEMBERS
+                && ClassFilter.isLikely(some.scan(), some.possible(), counts);
     }
 
     /** Without numbers, either the table goes to every worker, or a filter does and all the rows that pass it come back. */
@@ -119,18 +129,23 @@ final class TopNPushdownCosts {
         return keys.stream().allMatch(Keys::numbered);
     }
 
+    private double ofSending(Keys some, boolean numbered) {
+        if (byClasses) {
+            return Costs.PER_CLASS_MEMBER_ON_WORKER * some.rows() * receivers.workers();
+        }
+        return numbered
+                ? KeySet.Numbered.of((long) some.rows()).cost(receivers)
+                : KeySet.Hashed.of(NumberedSide.NO_TABLE, (long) some.rows()).costAsSketch(receivers)
+                        + Costs.ofFurtherCalls(receivers.felt().workers());
+    }
+
     private Priced price(boolean bloomFiltered, int growth) {
         double passing = 1;
         boolean numbered = isNumbered();
         double cost = bloomFiltered && numbered ? 0 : Costs.PER_SHARD * shards;
         for (Keys some : bloomFiltered ? keys : List.<Keys>of()) {
             passing *= some.rows() / some.possible();
-            cost += Costs.PER_STAGE
-                    + (numbered
-                            ? KeySet.Numbered.of((long) some.rows()).cost(receivers)
-                            : KeySet.Hashed.of(NumberedSide.NO_TABLE, (long) some.rows())
-                                            .costAsSketch(receivers)
-                                    + Costs.ofFurtherCalls(receivers.felt().workers()));
+            cost += Costs.PER_STAGE + ofSending(some, numbered);
         }
         // The less of the selecting that sketches do, the more depends on estimates and on an even spread of keys.
         double share = Math.min(1, surviving / passing);
@@ -139,7 +154,7 @@ final class TopNPushdownCosts {
                 + (!bloomFiltered
                         ? 0
                         : numbered
-                                ? Costs.PER_MASKED_ROW * sortedRows * passing
+                                ? (byClasses ? Costs.PER_SIFTED_CLASS_ROW : Costs.PER_MASKED_ROW) * sortedRows * passing
                                 : Costs.PER_BLOOM_FILTERED_ROW * rows / passing);
         boolean useful = rows <= Math.min(MOST_ROWS, sortedRows * passing);
         return new Priced(

@@ -3,6 +3,7 @@ package io.cutline.sql.session;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.core.data.Column;
+import io.cutline.core.data.Type;
 import io.cutline.core.expr.Expr;
 import io.cutline.exec.Engine;
 import io.cutline.plan.physical.Binding;
@@ -86,7 +87,12 @@ class RealSizePlansTest {
         @Override
         public ColumnStatistics statistics(String index, Column column, double documents) {
             boolean domain = column.name().equals("domain");
-            double keys = column.name().equals("buyer_id") ? 2e7 : domain ? 6e7 : 50;
+            double keys = switch (column.name()) {
+                case "domain" -> 6e7;
+                case "buyer_id" -> 2e7;
+                case "employees" -> 5000;
+                default -> 50;
+            };
             double power = !index.equals("orders") ? 1 : domain ? 0.1 : 0.3;
             return statistics.computeIfAbsent(List.of(index, column.name()), _ -> {
                 LongStream values = random.doubles().mapToLong(u ->
@@ -243,6 +249,38 @@ class RealSizePlansTest {
                                 && (top.tries().size() > 1
                                         || top.tries().getFirst().bloomFiltered())
                         : counts.passing.get("suppliers") < 5e-4);
+    }
+
+    /** Classes cost less than the 11,000 candidates that one thread would join in their place, and numbers cost more. */
+    @ParameterizedTest
+    @CsvSource({
+        "s.country = $1 AND s.rating >= $2, 32, true",
+        "s.country = $1 AND s.rating >= $2, 16, false",
+        "s.country = $1 AND s.employees >= $2, 32, false",
+        "'match(s.name, $1) AND s.rating >= $2', 32, false"
+    })
+    void manyKeysSiftTheCandidatesIfTheyGoAsClasses(String filter, int oneIn, boolean sifted) {
+        FakeNode node = new FakeNode();
+        try (Session session = node.service().open(Map.of())) {
+            String sql = "SELECT o._id, s.name" + JOIN + "WHERE " + filter + " ORDER BY o.created_at DESC LIMIT 100";
+            session.execute(session.prepare(sql, List.of(Type.TEXT, Type.DOUBLE)), List.of("DE", 4.0))
+                    .next();
+        }
+        Engine.Query query = node.queries.getLast();
+        for (int seed = 0; seed < 8; seed++) {
+            Coordinator counts = new Coordinator(seed);
+            counts.passing.put("suppliers", 1.0 / oneIn);
+            var open = new Binding(query.params(), 0).deferring();
+
+            assertThat(new Replanner(query.plan(), open, counts, false)
+                            .current()
+                            .answer()
+                            .source())
+                    .isInstanceOfSatisfying(
+                            TopNPushdown.class,
+                            top -> assertThat(top.tries().getFirst().bloomFiltered())
+                                    .isEqualTo(sifted));
+        }
     }
 
     @ParameterizedTest
