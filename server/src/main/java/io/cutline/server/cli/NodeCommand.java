@@ -156,6 +156,7 @@ final class NodeCommand implements Callable<Integer> {
                 NodeConfig.WRITE_LEASE,
                 credentials.isPresent() ? Optional.of(credentials.get().forPeers()) : Optional.empty());
         ClassPreloader.run();
+        CodeCache.collectWhenNearlyFull();
         WireLevel.startProcessAt(WireLevel.OLDEST);
         Node node = Node.start(
                 config, new InetSocketAddress(address, httpPort), new InetSocketAddress(address, sqlPort), credentials);
