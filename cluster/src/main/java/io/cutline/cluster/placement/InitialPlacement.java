@@ -27,7 +27,7 @@ public final class InitialPlacement {
     /** With fewer sets than this, the nodes that are left over are too large a part of the cluster to leave idle. */
     private static final int MANY_SETS = 4;
 
-    /** An index with no more shards than this for each set is taken to be one of the cluster's smaller ones. */
+    /** An index with no more shards than this for each set, or than one group may have, is taken to be one of the cluster's smaller ones. */
     private static final int FEW_SHARDS_PER_SET = 32;
 
     /** Groups never split, so this is also how far such an index can spread when the cluster grows. */
@@ -113,7 +113,8 @@ public final class InitialPlacement {
     /**
      * A new index is empty and may grow to any size, so it gets enough groups to use every node. That is one for each node, unless
      * the nodes have too few cores to apply so many logs at once: each further group then only adds entries and messages. For the same
-     * reason an index of few shards gets fewer, once the cluster has several sets.
+     * reason an index of few shards gets fewer, once the cluster has several sets. If other indices already have a group for each
+     * node, which nodes that are added can take, it gets only one for each set (journal/a-group-for-each-set.md).
      */
     private static int autoGroups(ClusterState state, IndexSettings settings) {
         List<String> takers = dataTakers(state);
@@ -128,7 +129,10 @@ public final class InitialPlacement {
                 ? sets * Math.max(cores, Math.ceilDiv(fewest, sets))
                 : Math.max(takers.size(), fewest);
         // A set with a node to spare is loaded evenly only by a group for each of its nodes.
-        if (sets > 1 && takers.size() % width == 0 && settings.shards() <= sets * FEW_SHARDS_PER_SET) {
+        boolean wholeSets = sets > 1 && takers.size() % width == 0;
+        if (wholeSets && fewest == 1 && state.dataGroups().count() >= takers.size()) {
+            count = sets;
+        } else if (wholeSets && (fewest == 1 || settings.shards() <= sets * FEW_SHARDS_PER_SET)) {
             count = Math.min(count, sets * FEW_GROUPS_PER_SET);
         }
         return Math.min(count, settings.shards());

@@ -97,6 +97,8 @@ class PlacementPlannerTest {
         "30, 16, 30, 20",
         "30, 16, 480, 30",
         "6, 4, 64, 4",
+        "6, 4, 200, 4",
+        "6, 4, 201, 6",
         "5, 4, 8, 5",
         "64, 1, 480, 21",
         "64, 2, 480, 42",
@@ -110,6 +112,19 @@ class PlacementPlannerTest {
         IntStream.range(0, nodes).forEach(i -> world.put(node("n" + i, new NodeTraits(cores, true, true))));
         assertThat(InitialPlacement.groups(world.state, new IndexSettings(shards, 2, 1), world.random))
                 .hasSize(groups);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"6, 480, 200, 2", "6, 480, 201, 6", "6, 20, 20, 4", "9, 480, 24, 3", "7, 480, 24, 7", "3, 480, 24, 3"})
+    void besideEnoughGroupsAnIndexOfFewShardsGetsOneForEachWholeSet(
+            int nodes, int otherShards, int shards, int groups) {
+        PlacementWorld world = new PlacementWorld(new SplittableRandom(seed), 0);
+        IntStream.range(0, nodes).forEach(i -> world.put(node("n" + i, new NodeTraits(4, true, true))));
+        world.createIndex(otherShards, 2);
+        List<GroupInfo> placed = InitialPlacement.groups(world.state, new IndexSettings(shards, 2, 1), world.random);
+        assertThat(placed).hasSize(groups);
+        assertThat(placed.stream().flatMap(group -> group.planned().stream()).distinct())
+                .hasSize(nodes);
     }
 
     private static NodeInfo node(String name, NodeTraits traits) {
