@@ -153,8 +153,8 @@ final class Member {
                 try (reader) {
                     // The floor is read after the reader was opened, so it covers every merge that the reader sees.
                     if (followed >= shard.floorSeqNo()) {
-                        addNew(reader, followed, source, slabs, afterMany);
-                        endOld(reader, followed, source, slabs);
+                        LooseRows latest = addNew(reader, followed, source, slabs, afterMany);
+                        endOld(reader, followed, source, slabs, latest);
                         followed = now;
                     }
                 }
@@ -178,8 +178,8 @@ final class Member {
         }
     }
 
-    /** Those after a number, unless they had ended by the one that it has followed to. */
-    private void addNew(PartsReader reader, long after, PartRows source, Slabs slabs, Runnable afterMany)
+    /** Those after a number, unless they had ended by the one that it has followed to. Gives the last few thousand at most. */
+    private LooseRows addNew(PartsReader reader, long after, PartRows source, Slabs slabs, Runnable afterMany)
             throws IOException {
         LooseRows rows = new LooseRows(copied);
         for (Part part : reader.parts()) {
@@ -198,12 +198,14 @@ final class Member {
         if (rows.size() > 0) {
             slabs.add(rows);
         }
+        return rows;
     }
 
-    private void endOld(PartsReader reader, long after, PartRows source, Slabs slabs) throws IOException {
+    private void endOld(PartsReader reader, long after, PartRows source, Slabs slabs, LooseRows latest)
+            throws IOException {
         for (Part part : reader.parts()) {
             int[] rows = part.endings().between(after, reader.seqNo());
-            int[] ids = rows.length == 0 ? rows : source.keysOf(part, rows);
+            int[] ids = rows.length == 0 ? rows : source.keysOf(part, rows, row -> keptKey(part, row, slabs, latest));
             for (int i = 0; i < rows.length; i++) {
                 if (ids[i] != KeyIds.NONE) {
                     slabs.end(
@@ -213,5 +215,11 @@ final class Member {
                 }
             }
         }
+    }
+
+    /** The key of a row that has ended, if the one that replaced it has the same, as after most updates. Else {@link KeyIds#NONE}. */
+    private int keptKey(Part part, int row, Slabs slabs, LooseRows latest) {
+        int id = latest.keyOf(RowName.of(number, part.endVersions().endOf(row)));
+        return id != KeyIds.NONE && slabs.has(id, RowName.of(number, part.seqNo(row))) ? id : KeyIds.NONE;
     }
 }

@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 
 /** Reads a projection's rows from memtables and segments. A row whose key is NULL is left out. Thread-safe. */
 record PartRows(SharedField key, KeyIds ids) {
@@ -143,9 +144,32 @@ record PartRows(SharedField key, KeyIds ids) {
         return true;
     }
 
-    /** The ids of some rising rows' keys. */
-    int[] keysOf(Part part, int[] rows) throws IOException {
+    /**
+     * The ids of some rising rows' keys.
+     *
+     * @param known gives a row's, or {@link KeyIds#NONE} if it cannot tell. That spares reading it as text, which may take three pages of a disk
+     */
+    int[] keysOf(Part part, int[] rows, IntUnaryOperator known) throws IOException {
         Codes keys = keyCodes(part, rows[rows.length - 1] + 1, rows.length);
+        if (keys != null) {
+            return readIds(part, keys, rows);
+        }
+        int[] ids = new int[rows.length];
+        int[] unknown = new int[rows.length];
+        int count = 0;
+        for (int i = 0; i < rows.length; i++) {
+            ids[i] = known.applyAsInt(rows[i]);
+            unknown[count] = rows[i];
+            count += ids[i] == KeyIds.NONE ? 1 : 0;
+        }
+        int[] read = readIds(part, null, Arrays.copyOf(unknown, count));
+        for (int i = 0, next = 0; next < count; i++) {
+            ids[i] = ids[i] == KeyIds.NONE ? read[next++] : ids[i];
+        }
+        return ids;
+    }
+
+    private int[] readIds(Part part, Codes keys, int[] rows) throws IOException {
         int[] found = new int[rows.length];
         long[] values = new long[Math.min(rows.length, ROWS_AT_ONCE)];
         for (int from = 0; from < rows.length; from += ROWS_AT_ONCE) {

@@ -1,7 +1,9 @@
 package io.cutline.joinindex.slab;
 
 import io.cutline.shard.column.CodeReader;
+import io.cutline.shard.column.Codes;
 import io.cutline.shard.column.Dictionary;
+import io.cutline.shard.join.KeyIds;
 import io.cutline.shard.join.NoRoomException;
 import java.util.Arrays;
 import java.util.List;
@@ -157,6 +159,12 @@ public final class LooseRows implements Rows {
         same.textBytes = textBytes;
         same.size = size;
         return same;
+    }
+
+    /** The key of the row that has this name, or {@link KeyIds#NONE}. It may be missed unless the rows' names rise. */
+    public int keyOf(long name) {
+        int row = Codes.countThrough(this::name, size(), name) - 1;
+        return row >= 0 && name(row) == name ? keys()[row] : KeyIds.NONE;
     }
 
     /** By row. It may be longer than {@link #size}. */

@@ -102,12 +102,22 @@ final class Slab {
         published = tail.snapshot();
     }
 
-    /** A write with the number {@code at} ended this row of this slot. */
-    void end(int slot, long name, long at, int round) {
+    /** Whether this slot has the row of this name. */
+    boolean has(int slot, long name) {
+        return findInTail(slot, name) >= 0 || (run.hasRows(slot) && run.find(slot, name) >= 0);
+    }
+
+    private int findInTail(int slot, long name) {
         int added = tailRowsByName.getOrDefault(name, -1);
         while (added >= 0 && tail.keys()[added] != slot) {
             added = namesakes.getOrDefault(added, -1);
         }
+        return added;
+    }
+
+    /** A write with the number {@code at} ended this row of this slot. */
+    void end(int slot, long name, long at, int round) {
+        int added = findInTail(slot, name);
         if (added >= 0) {
             tailEnds.mark(added, slot, name, at, round);
             return;

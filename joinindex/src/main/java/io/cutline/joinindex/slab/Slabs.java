@@ -155,6 +155,12 @@ public final class Slabs implements AutoCloseable {
         transfer.publish();
     }
 
+    /** Whether the row that has this name is one of this key's. */
+    public synchronized boolean has(int id, long name) {
+        int home = homes.of(id);
+        return home != Homes.NONE && slabs.get(homes.slabOf(home)).has(homes.slotOf(home), name);
+    }
+
     /** A write with the number {@code at} ended the row of this key that has this name. */
     public synchronized void end(int id, long name, long at) {
         if (highest != null) {
