@@ -67,6 +67,8 @@ Twelve processes on four cores were too many to time: they took 2.4 cores with n
 
 The fault check ran on four nodes with a holder forced, through two kills, two pauses, a partition and an old disk. Its 5,556 joins were right, and a quarter had used a holder. Four cores were too few for it: 8% of the queries were refused as overload, and 9% in a shorter run of the same seed with no holder.
 
+On more cores, 8563813e kept every promise that was judged: on four nodes with a holder forced (seed 74, four faults), and on twelve with no knob (seed 73, six faults). We did not count how many of those joins used a holder.
+
 Three nodes that 5ab525a0 had loaded answered rightly with two of them on this build, by the old round. With all three, and the upgrade unfinished, they used a holder.
 
 ## A holder on a slow machine

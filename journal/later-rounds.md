@@ -43,7 +43,7 @@ No message changed, so both work before an upgrade is finished.
 ## Built and not taken: sifting more often
 
 The planner prices sifting by numbers, at about 15 ns for each member on each worker. By classes, the six nodes took about 1.3: from 1.2 ms for the smallest sets to 3.3 for those near a thirtieth of the suppliers. Their sizes are inferred from their bytes.
-1bb021b8, on the branch `attempt/later-sifting-by-classes`, foresees classes from the filter's columns and prices them so. At the real size that sifts where one supplier in 32 passes.
+1bb021b8, which is kept only in the history, foresees classes from the filter's columns and prices them so. At the real size that sifts where one supplier in 32 passes.
 
 By those figures the CPU would be equal, at about 50 ms, and such a `latest` some 7 ms sooner if its classes take one call. But it is cheap only because the newest rows lie in tails.
 CPU-ms for the best 113 rows on one worker, by `JoinIndexBenchmark` at a fifth of the real size with a loop added, as medians of 15 in one run each:

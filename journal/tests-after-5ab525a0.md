@@ -12,6 +12,8 @@ Models that had written none of the code tested the release for up to an hour ea
 | the fixes of input and SQL | 880 to 884 | parts of 883 and 884 |
 | the fixes of reshapes, `load` and backups | 890 to 893 | 890, 892, 893 |
 | the fixes of join indices | 900, 901 | both |
+| the summary holder, running sums, first rows and brief joins | | |
+| replicas' digests, new terms, shared entries and half-sent requests | 950 | 950 |
 
 No record lost an acknowledged write, gave a wrong row or tore a cut. The mends of these finds, and those of 720, 722 to 724, 759, 771 and 775, have mostly met no second test.
 
@@ -20,8 +22,16 @@ No record lost an acknowledged write, gave a wrong row or tore a cut. The mends 
 `SqlLogicTest` failed once, at 52615980, while the machine's load was about 200. In `select5`, with 64 indices on three nodes of 1 GB, the metadata had no leader for over 40 s. The nodes' logs were not kept.
 It passed on shared cores at 64f8b464, with no pause over 0.5 s. Starved cores ([K46](bugs/k46-starved-nodes.md)) would explain it, and so would two nodes that ran out of heap.
 
+`FaultCheckTest`'s run with turned knobs once broke promise 6 on busy cores. By hand, 5ab525a0 broke it in the same way: leads were handed to a starved node, and a shard had none for 11 s, as in K46. On quiet cores that run takes 257 s, where 250 were recorded before the fixes.
+
 ## Leads
 
+- A diverged node that restarts forgets that it differed, and may replay the entry that it misread.
+- A summary's holder adds 0.5 s before a query fails on a lost shard, and a join may ask two.
+- One very hot key may deny running sums to a whole join index, since room is kept for the largest slab.
+- On nodes of 1 GB with 3 million orders each, 1d75ccab built and dropped join indices again and again. `Precedence.boundHeap` is suspected.
+- `flood_of_queries_on_fresh_nodes.py` (K48) said `BUG` on four busy cores, at 1d75ccab and later.
+- The rate of a few writers that each wait for their small bulks was not timed after entries came to be shared.
 - A reshape's switch and revert during a backup's preparation may file the other index's tombstones.
 - `adopt --accept-data-loss` probably gives terms again, as a restore does (845).
 - A reshape that changes `format`, `null_value` or `scaling_factor` compares none of that field's values, not even for lost digits.

@@ -47,7 +47,7 @@ Only 8% of the CPU is in the quick compiler's code by then, and 1% interpreted. 
 ## Not merged: guessing an updated row's key
 
 At the real size 8% of the CPU of writes went to reading the keys of rows that had ended, mostly in page faults. A key that is text takes up to three pages.
-Most updates keep their key, and the new row has just been added. So in b6900613, on the branch `attempt/collector-guess-updated-keys`, the join index first looks for the old row under the new row's key, and reads only if it is not there. A row's name is unique, so a wrong guess finds nothing.
+Most updates keep their key, and the new row has just been added. So in b6900613, which is kept only in the history, the join index first looks for the old row under the new row's key, and reads only if it is not there. A row's name is unique, so a wrong guess finds nothing.
 By the benchmark's mix that spares 25 of every 60 reads, since the rest are deletes. **It has not been timed at a size that outgrows the page cache,** and on `standard` those reads are under 0.25% of the CPU.
 The property tests pass with it, but all their 1,372 guesses were right. The test of a wrong guess never got the key's column out of the cache, and so passed without the check too. It needs both before it is merged.
 

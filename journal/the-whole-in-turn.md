@@ -63,5 +63,5 @@ Over capacity hardly any join was refused, since the client's 900 connections he
 
 ## Not run
 
-A reload or a reshape of either side, a shared key, an empty machine, and the writes alone. The upgrade went by zones, and not by single nodes. No run lasted long enough to meet a wave of merges.
+A reload or a reshape of either side, a shared key, an empty machine, and the writes alone. The upgrade went by zones. Only at small size did `rolling_upgrade.py --seed 4` take 5ab525a0 to 8563813e node by node, which held. No run lasted long enough to meet a wave of merges.
 A first try at the zone's loss began before the client had connected, so that zone died and restarted once with no load.
