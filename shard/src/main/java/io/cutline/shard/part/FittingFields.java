@@ -92,10 +92,7 @@ final class FittingFields {
             checked[position] = known < 0 ? seqNo : Math.min(seqNo, checkedFrom[known]);
             parsedFromByName.put(field.name(), parsedFrom[position]);
             // A value at a dynamic path maps its field, but never as nested, and only with the sub-fields of that time.
-            // A restore or a user
-            // may
-            // declare a path to have always been dynamic, which says nothing of the fields that were mapped before
-            // that.
+            // That a path is declared to have always been dynamic says nothing of the fields mapped before.
             boolean cameWithItsValues = previous.wasAlwaysDynamicAt(field.path())
                     && next.wasAlwaysDynamicAt(field.path())
                     && field.type() != FieldType.NESTED
@@ -108,22 +105,13 @@ final class FittingFields {
         return new FittingFields(digests, checked, fits, false);
     }
 
-    private static boolean takesEveryString(Mapping.Field field) {
-        return field.type() == FieldType.TEXT
-                || (field.type() == FieldType.KEYWORD && field.has(FieldOption.IGNORE_ABOVE));
-    }
-
     private long fitsFrom(int position, Column column) {
         long from = fitsFrom.get(position);
         if (!isOfEarlierBuild || checkedFrom[position] == 0) {
             return from;
         }
-        Mapping.Field field = Mapping.Field.of(column);
-        // A reader has found any number but 0. It may have found 0 too, if just one row is older than the field.
-        boolean mayHideAGuess = RereadDates.holdsDates(field) && (from > 0 || checkedFrom[position] == 1);
-        boolean wasTakenOnTrust = from == 0
-                && (field.type() == FieldType.NESTED || (field.has(FieldOption.SUB_FIELD) && !takesEveryString(field)));
-        return mayHideAGuess || wasTakenOnTrust ? UNKNOWN : from;
+        // That build took 0 on trust, and its readers overlooked guesses.
+        return from == 0 || RereadDates.holdsDates(Mapping.Field.of(column)) ? UNKNOWN : from;
     }
 
     /** Whether the field may be younger than some of its values, and no older than this number. */

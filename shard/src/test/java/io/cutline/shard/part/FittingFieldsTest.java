@@ -34,6 +34,16 @@ class FittingFieldsTest {
                 .isTrue();
     }
 
+    /** That build wrote 0 for every field of an index that its user had declared to have always been dynamic. */
+    @Test
+    void whatAnEarlierBuildTookOnTrustIsForgottenOnce() {
+        FittingFields earlier = FittingFields.decode(COLUMNS, PARSED_FROM, "0\n0\n0");
+
+        assertThat(List.of(FIRST, NUMBER, LATE))
+                .map(column -> earlier.fitsAt(column, 9))
+                .containsExactly(true, false, false);
+    }
+
     @Test
     void whatAReaderOfAnEmptyShardFoundIsReadBack() {
         long[] parsedFrom = {0};
