@@ -25,10 +25,11 @@ class ContinuationTest {
 
     enum Paging {
         SCROLL,
-        SEARCH_AFTER;
+        SEARCH_AFTER,
+        SEARCH_AFTER_AN_ID;
 
         String name(String prefix) {
-            return prefix + (this == SCROLL ? "_scroll" : "_after");
+            return prefix + ordinal();
         }
     }
 
@@ -44,8 +45,9 @@ class ContinuationTest {
             this.paging = paging;
             this.login = login;
             this.path = "POST /" + indices + "/_search?size=2&";
-            this.body = body;
-            page = cluster.send(login, path + (paging == Paging.SCROLL ? "scroll=1m&" : "") + params, "{" + body + "}")
+            this.body = paging == Paging.SEARCH_AFTER_AN_ID ? body.replace("'_doc'", "'_index', '_id'") : body;
+            page = cluster.send(
+                            login, path + (paging == Paging.SCROLL ? "scroll=1m&" : "") + params, "{" + this.body + "}")
                     .require();
         }
 

@@ -22,6 +22,7 @@ import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The order of a search's hits, and where its page begins. Ties go by {@code _doc}, which is the same on every replica. */
 final class Sorting {
@@ -37,6 +38,9 @@ final class Sorting {
 
     /** That number, and a {@link #fingerprint}. */
     private static final Pattern MARKED_DOC = Pattern.compile("([0-9]{1,19}):(\\p{XDigit}{16})");
+
+    /** What follows the values of a sort that ends in {@code _id}, where nothing can be added to the last. */
+    private static final Pattern MARK = Pattern.compile(":(\\p{XDigit}{16})");
 
     /** The next page may go to any node, and those of earlier builds take only the number. */
     private static final int FINGERPRINTS_SINCE = 10;
@@ -59,10 +63,11 @@ final class Sorting {
 
     private final List<Key> keys = new ArrayList<>();
     private final List<JsonNode> after;
+    private final Optional<String> markOfStart;
     private final Instant now;
     private final long identities;
 
-    /** Whether a value of {@code _doc} has the {@link #fingerprint} after it. It is a plain number where that cannot change. */
+    /** Whether a hit's values have their {@link #fingerprint}. They are plain where that cannot change. */
     private final boolean showsFingerprint;
 
     /** @param targets which have been told every field that chooses the hits, and no other */
@@ -77,7 +82,13 @@ final class Sorting {
                                 add(name, how.isObject() ? how : Json.object().set("order", how), targets));
             }
         }
-        after = searchAfter.valueStream().toList();
+        Matcher mark = MARK.matcher(searchAfter.path(keys.size()).asText());
+        boolean isMarked = endsInId() && searchAfter.size() == keys.size() + 1 && mark.matches();
+        markOfStart = isMarked ? Optional.of(mark.group(1)) : Optional.empty();
+        after = searchAfter
+                .valueStream()
+                .limit(searchAfter.size() - (isMarked ? 1 : 0))
+                .toList();
         if (!searchAfter.isMissingNode() && (!searchAfter.isArray() || keys.isEmpty() || after.size() != keys.size())) {
             throw ErrorCode.BAD_REQUEST.error("[search_after] needs a [sort], and a value for each of its keys");
         }
@@ -92,7 +103,7 @@ final class Sorting {
     /** At one cut, these sort values stand for the same place among the same hits for as long as this stays the same. */
     String fingerprint(List<?> values) {
         Hasher hasher = Hashing.farmHashFingerprint64().newHasher().putLong(identities);
-        for (int i = 0; i < values.size(); i++) {
+        for (int i = 0; i < Math.min(values.size(), keys.size()); i++) {
             Key key = keys.get(i);
             // NULL has no unit, unless a field that is mapped later would put a value in its place.
             boolean staysNull = (values.get(i) == null || values.get(i) instanceof NullNode)
@@ -112,10 +123,16 @@ final class Sorting {
 
     /** Whether {@code search_after} shows that its page had another {@link #fingerprint}. */
     boolean continuesAnother() {
-        return IntStream.range(0, after.size())
+        Stream<String> marksOfDocs = IntStream.range(0, after.size())
                 .filter(i -> keys.get(i).name().equals(DOC))
                 .mapToObj(i -> MARKED_DOC.matcher(after.get(i).asText()))
-                .anyMatch(marked -> marked.matches() && !marked.group(2).equals(fingerprintOfStart()));
+                .filter(Matcher::matches)
+                .map(marked -> marked.group(2));
+        return Stream.concat(marksOfDocs, markOfStart.stream()).anyMatch(mark -> !mark.equals(fingerprintOfStart()));
+    }
+
+    private boolean endsInId() {
+        return !keys.isEmpty() && keys.getLast().name().equals("_id");
     }
 
     private void add(String name, JsonNode how, Targets targets) {
@@ -309,6 +326,9 @@ final class Sorting {
                         : Math.floorDiv(micros, 1000);
             }
             shown.add(value);
+        }
+        if (showsFingerprint && endsInId()) {
+            shown.add(":" + fingerprint(valuesOf(row)));
         }
         return shown;
     }
