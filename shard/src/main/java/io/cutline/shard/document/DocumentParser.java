@@ -1,11 +1,15 @@
 package io.cutline.shard.document;
 
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.FieldType;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.data.SqlArray;
+import java.io.IOException;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
 import org.apache.lucene.util.UnicodeUtil;
@@ -24,6 +28,9 @@ public final class DocumentParser {
     /** Null if any field may be left unmapped. */
     private final NewFields newFields;
 
+    /** The declared objects that have no field yet, and so no path by which a value in their place would be refused. */
+    private final List<String> emptyObjects;
+
     /** Refuses a field whose date format or {@code null_value} cannot be read. */
     public DocumentParser(Mapping mapping) {
         this.mapping = mapping;
@@ -32,6 +39,10 @@ public final class DocumentParser {
                 ? null
                 : new NewFields(mapping);
         templates = new Templates(paths, newFields == null);
+        emptyObjects = mapping.dynamic().keySet().stream()
+                .filter(name -> newFields != null && !name.isEmpty() && !paths.hasAnyWithin(name + '.'))
+                .sorted()
+                .toList();
     }
 
     /** For one that is kept, since each has a copy of every name. */
@@ -88,6 +99,37 @@ public final class DocumentParser {
         int bytes = UnicodeUtil.calcUTF16toUTF8Length(id, 0, id.length());
         if (bytes > MAX_ID_BYTES) {
             throw ErrorCode.BAD_REQUEST.error("id is too long: ", bytes, " bytes, of at most ", MAX_ID_BYTES);
+        }
+    }
+
+    /** Refuses a value in the place of a declared object that has no field yet. Below wire level 10 that was taken. */
+    public void requireObjects(byte[] source) {
+        if (!emptyObjects.isEmpty()) {
+            Json.readObject(source, json -> {
+                requireObjects(json, "");
+                return true;
+            });
+        }
+    }
+
+    /** Reads the value that the parser is at. Its path ends in a dot, unless it is empty. */
+    private void requireObjects(JsonParser json, String at) throws IOException {
+        if (json.currentToken().isScalarValue()) {
+            String name = at.substring(0, at.length() - 1);
+            if (!json.hasToken(JsonToken.VALUE_NULL) && Collections.binarySearch(emptyObjects, name) >= 0) {
+                throw ErrorCode.BAD_DOCUMENT.error("[", name, "] is mapped as an object, but has a value");
+            }
+        } else if (at.length() > Mapping.MAX_NAME_LENGTH + 1) {
+            json.skipChildren();
+        } else {
+            while (!json.nextToken().isStructEnd()) {
+                String inner = at;
+                if (json.hasToken(JsonToken.FIELD_NAME)) {
+                    inner = at + json.currentName() + '.';
+                    json.nextToken();
+                }
+                requireObjects(json, inner);
+            }
         }
     }
 

@@ -218,7 +218,10 @@ final class EntryApplier {
         byte[] before = narrow != null ? narrow : row.part().source(row.row(), reads);
         rewrittenBytes += before.length;
         Patch.Result patched = parsing(() -> patch.applyTo(before));
-        Cells cells = parsing(() -> parser.parsePatched(patched.source(), update.doc(), wireLevel < 10));
+        Cells cells = parsing(() -> {
+            requireObjects(update.doc());
+            return parser.parsePatched(patched.source(), update.doc(), wireLevel < 10);
+        });
         // An import takes back a document that still has the number it gave it, and a noop would keep that.
         return patched.changed() || !update.detectNoop() || parser.mapping().isBeingImported()
                 ? put(update.id(), old, cells, number)
@@ -259,7 +262,18 @@ final class EntryApplier {
 
     private WriteResult put(String id, Newest old, byte[] source, boolean isCopy, long number) {
         turn.growTo(bytesOfCopies(source.length));
-        return put(id, old, parsing(() -> isCopy ? parser.cellsOfCopy(source) : parser.cellsOf(source)), number);
+        return put(id, old, parsing(() -> isCopy ? parser.cellsOfCopy(source) : cellsOfNew(source)), number);
+    }
+
+    private Cells cellsOfNew(byte[] source) {
+        requireObjects(source);
+        return parser.cellsOf(source);
+    }
+
+    private void requireObjects(byte[] source) {
+        if (wireLevel >= 10) {
+            parser.requireObjects(source);
+        }
     }
 
     private WriteResult put(String id, Newest old, Cells cells, long number) {

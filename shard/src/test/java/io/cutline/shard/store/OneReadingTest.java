@@ -63,6 +63,23 @@ class OneReadingTest {
     }
 
     @ParameterizedTest
+    @ValueSource(ints = {9, 10})
+    void anObjectWithNoFieldsTakesNoValueFromLevelTenOn(int level) throws IOException {
+        Map<String, Mapping.Dynamic> strict = Map.of("", Mapping.Dynamic.STRICT, "a.q", Mapping.Dynamic.STRICT);
+        Mapping mapping = new Mapping(List.of(AT), strict, "", 0, 0);
+        assertThat(applies(level, mapping, create("a", "{'a': {'q': {}}, 'a.q': null}")))
+                .isTrue();
+
+        for (String source : List.of("{'a': {'q': 19.99}}", "{'a.q': [{}, 'x']}")) {
+            assertThat(applies(level, mapping, create(source, source))).isEqualTo(level < 10);
+            assertThat(applies(level, mapping, update("a", source))).isEqualTo(level < 10);
+            assertThat(applies(
+                            level, mapping, create("copy of " + source, source).readInRound(1)))
+                    .isTrue();
+        }
+    }
+
+    @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void anAmbiguousDateDoesNotFitALateField(boolean isArray) throws IOException {
         Mapping.Field late =
