@@ -190,6 +190,34 @@ async function namingIsNotCalledOffOnceItIsSent() {
   await page.request.delete(`http://${address}/_cuts/month_end`);
 }
 
+async function readsANamedCutThatWasMadeAgainAndUnpinsOneThatItDeletes() {
+  const path = `http://${address}/_cuts/again`;
+  await page.request.put(path, { data: { indices: ['makers'] } });
+  await run("SET cutline.cut = 'again'");
+  await see('#pin', 'Unpin cut again');
+  await page.request.delete(path);
+  await page.request.put(path, { data: { indices: ['makers'] } });
+  await run('SELECT count(*) + 700 FROM makers');
+  await see('td', /^70\d$/);
+  await page.reload();
+  await page.click('#cuts button:text-is("again")');
+  await see('#pin', 'Unpin cut again');
+  page.once('dialog', dialog => dialog.accept());
+  await page.click('[aria-label="Delete again"]');
+  await page.locator('#pin').waitFor({ state: 'hidden' });
+}
+
+/** It comes last, since the page's clock is then the test's. */
+async function offersNoCutThatHasGone() {
+  await page.clock.install();
+  await page.reload();
+  await run('SELECT count(*) + 800 FROM makers');
+  await see('#pin', /^Pin cut \d+/);
+  await page.clock.fastForward(30_000);
+  await page.locator('#pin').waitFor({ state: 'hidden' });
+  assert.ok(await page.isHidden('#name'));
+}
+
 async function keepsAHistory() {
   await run('SELECT 41');
   await run('SELECT 42');
@@ -379,6 +407,21 @@ async function showsReshapes() {
   await page.locator('#reshaping').waitFor({ state: 'hidden' });
 }
 
+async function takesNoSwitchForAFailover() {
+  const names = (await (await page.request.get(`http://${address}/_cat/nodes?format=json`)).json()).map(node => node.name);
+  const led = (index, nodes) => nodes.map((node, shard) => ({ index, shard, prirep: 'p', state: 'STARTED', docs: 1, node: names[node] }));
+  let copies = [...led('parts', [0, 1]), ...led('_reshape:parts', [1, 2, 0])];
+  await page.route('**/_cat/shards?*', route => route.fulfill({ json: copies }));
+  await page.reload();
+  await see('#totals', '5 shards');
+  copies = [...led('_reshape:parts', [0, 1]), ...led('parts', [1, 2, 0]), ...led('makers', [0])];
+  await see('#totals', '6 shards');
+  assert.deepEqual(await page.locator('#events li', { hasText: 'took the lead' }).allTextContents(), []);
+  copies = led('parts', [1, 2, 2]);
+  await see('#events', `${names[2]} took the lead of 1 shard`);
+  await page.unroute('**/_cat/shards?*');
+}
+
 /** The two listings are made up, since no test can start so many nodes. */
 async function fitsAThousandNodes() {
   const nodes = Array.from({ length: 1000 }, (_, i) => ({ name: `node${i}`, state: i === 617 ? 'down' : 'up' }));
@@ -398,9 +441,11 @@ try {
   for (const step of [opensWithAStrictPolicy, opensWithTheSchemaAndAnExample, keepsAHistory, keepsNoPasswordAndNothingForTheNextUser,
     completes, marksErrorsInPlace, keepsValuesExact, pinsACut, namesACut,
     offersANameForEveryIndexThatWasReadAtTheCut, pinningRunsNothing, showsNoAnswerOfAnotherCutThanThePinnedOne,
-    keepsAndShowsSettings, namingIsNotCalledOffOnceItIsSent, chartsAndNeverReadsDataAsMarkup, chartsInTheZoneOfTheTable,
+    keepsAndShowsSettings, namingIsNotCalledOffOnceItIsSent, readsANamedCutThatWasMadeAgainAndUnpinsOneThatItDeletes,
+    chartsAndNeverReadsDataAsMarkup, chartsInTheZoneOfTheTable,
     chartsEveryRowOrSaysWhichItDoesNot,
-    drawsThePlan, cancels, showsAFailover, takesNoFailureForAnEmptyList, showsReshapes, fitsAThousandNodes]) {
+    drawsThePlan, cancels, showsAFailover, takesNoFailureForAnEmptyList, showsReshapes, takesNoSwitchForAFailover,
+    fitsAThousandNodes, offersNoCutThatHasGone]) {
     console.log(step.name);
     await step();
     assert.deepEqual(faults, []);

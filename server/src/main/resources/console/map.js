@@ -7,8 +7,10 @@ const MOST_EVENTS = 5;
 const MOST_CARDS = 6;
 const MOST_SQUARES = 2000;
 const NO_NODE = 'Missing copies';
+const HIDDEN = '_reshape:';
 
 const shardOf = copy => `${copy.index} shard ${copy.shard}`;
+const otherName = index => (index.startsWith(HIDDEN) ? index.slice(HIDDEN.length) : HIDDEN + index);
 
 export class ClusterMap {
   #nodes = new Map();
@@ -68,6 +70,7 @@ export class ClusterMap {
   }
 
   #noteLeaders(leaders) {
+    this.#followSwitches(leaders);
     const known = this.#leaders;
     leaders.filter(copy => !known.has(shardOf(copy))).forEach(copy => known.set(shardOf(copy), { node: copy.node, since: 0 }));
     const moved = leaders.filter(copy => known.get(shardOf(copy)).node !== copy.node);
@@ -75,11 +78,26 @@ export class ClusterMap {
     if (moved.length > 0) log(`${named([...new Set(moved.map(copy => copy.node))])} took the lead of ${counted(moved.length, 'shard')}`);
   }
 
+  /** At a reshape's switch two indices swap names. That is taken to have happened if it explains the leaders better. */
+  #followSwitches(leaders) {
+    const before = new Map(this.#leaders);
+    for (const [index, ofIndex] of Map.groupBy(leaders, copy => copy.index)) {
+      const seenAs = name => ofIndex.map(({ shard }) => before.get(shardOf({ index: name, shard })));
+      const unmoved = seen => seen.filter((leader, i) => leader?.node === ofIndex[i].node).length;
+      const other = seenAs(otherName(index));
+      if (unmoved(other) <= unmoved(seenAs(index))) continue;
+      ofIndex.forEach((copy, i) => this.#leaders.set(shardOf(copy), other[i] ?? { node: copy.node, since: 0 }));
+    }
+    const listed = new Set(leaders.map(copy => copy.index));
+    const isOfAnEndedReshape = shard => shard.startsWith(HIDDEN) && !listed.has(shard.split(' ')[0]);
+    [...before.keys()].filter(isOfAnEndedReshape).forEach(shard => this.#leaders.delete(shard));
+  }
+
   #card(node, copies) {
     const leads = copies.filter(copy => copy.prirep === 'p').length;
     const facts = `leads ${leads} of ${copies.length}${node.cut_assembler === 'true' ? ', assembles cuts' : ''}`;
     const strips = [...Map.groupBy(copies, copy => copy.index)].map(([index, ofIndex]) =>
-      html('div', { class: ofIndex.length > 100 ? 'strip dense' : 'strip' }, html('small', { title: index }, index.replace('_reshape:', '↻ ')), html('div', {}, ofIndex.map(copy => this.#square(copy)))));
+      html('div', { class: ofIndex.length > 100 ? 'strip dense' : 'strip' }, html('small', { title: index }, index.replace(HIDDEN, '↻ ')), html('div', {}, ofIndex.map(copy => this.#square(copy)))));
     return html('div', { class: `node ${node.state}`, 'data-name': node.name },
       html('h3', {}, node.name, html('span', { class: 'state' }, node.state), html('small', {}, facts)),
       strips);

@@ -42,7 +42,7 @@ export class NamedCuts {
     const remove = html('button', { 'aria-label': `Delete ${cut.name}` }, 'Delete');
     remove.onclick = async () => {
       if (!confirm(`Delete the cut ${cut.name}, for everybody? It cannot be made again.`)) return;
-      await send('DELETE', pathOf(cut.name)).catch(failure => alert(failure.message));
+      await send('DELETE', pathOf(cut.name)).then(() => this.#pin.forget(cut.name), failure => alert(failure.message));
       await this.refresh();
     };
     const taken = cut.taken_at && new Date(cut.taken_at).toLocaleString();

@@ -5,10 +5,12 @@ import { byId } from './dom.js';
 export class Pin {
   /** A cut is kept for 30 s after it was last read. */
   static RENEW_EVERY_MS = 10_000;
+  static #OFFERED_FOR_MS = 25_000;
 
   #button = byId('pin');
   #onChange;
   #offered = null;
+  #endOfOffer;
   #pinned = null;
   #expired = false;
 
@@ -41,9 +43,9 @@ export class Pin {
     return Boolean(this.#pinned?.name);
   }
 
-  /** Whether rows of that cut may be shown under this button. An answer that read no index has no cut. */
+  /** Whether rows of that cut may be shown under this button. An answer that read no index has no cut. A name may have gone to another cut. */
   admits(cut) {
-    return !this.#pinned || !cut || cut.id === this.#pinned.id;
+    return !this.#pinned || !cut || cut.id === this.#pinned.id || (this.isNamed && cut.name === this.#pinned.name);
   }
 
   /** Takes the cut of the answer on the screen, or null. */
@@ -51,7 +53,15 @@ export class Pin {
     // A name is offered for every index that has been read at the pinned cut. One that was pinned by its id alone has none yet.
     if (this.#pinned && !this.#pinned.name && cut?.id === this.#pinned.id) this.#pinned.seq_no = { ...this.#pinned.seq_no, ...cut.seq_no };
     this.#offered = cut;
+    clearTimeout(this.#endOfOffer);
+    if (cut && !cut.name) this.#endOfOffer = setTimeout(() => this.offer(null), Pin.#OFFERED_FOR_MS);
     this.#show();
+  }
+
+  /** Takes in that a named cut has been deleted. */
+  forget(name) {
+    if (this.#offered?.name === name) this.offer(null);
+    if (this.#pinned?.name === name) this.release();
   }
 
   async renew() {

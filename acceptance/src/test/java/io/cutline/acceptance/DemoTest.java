@@ -41,6 +41,16 @@ class DemoTest {
                     rest.sql("SELECT sum(amount_cents) FROM orders").require().required("rows");
             Set<JsonNode> totals = new HashSet<>();
             await().atMost(Duration.ofMinutes(2)).until(() -> totals.add(total.call()) && totals.size() == 3);
+
+            ProcessHandle victim = ProcessHandle.of(nodes.getLast().pid()).orElseThrow();
+            victim.destroyForcibly();
+            await().until(() -> !victim.isAlive());
+            Process start = new ProcessBuilder(Processes.cutline("cluster", "start", "--dir", cluster.toString()))
+                    .redirectErrorStream(true)
+                    .redirectOutput(dir.resolve("start.log").toFile())
+                    .start();
+            assertThat(start.onExit().join().exitValue()).isZero();
+            nodes = Node.readAll(cluster.resolve("cluster.json"));
         }
         assertThat(nodes).allMatch(node -> ProcessHandle.of(node.pid()).isEmpty());
         assertThat(cluster).doesNotExist();

@@ -3,6 +3,7 @@ package io.cutline.harness.local;
 import io.cutline.tools.client.Node;
 import io.cutline.tools.client.RestClient;
 import io.cutline.tools.util.Folders;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -272,6 +273,7 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     private synchronized void destroy() {
+        adoptStartedByHand();
         killAll();
         if (holdsPorts) {
             holdsPorts = false;
@@ -279,6 +281,16 @@ public final class LocalCluster implements AutoCloseable {
         }
         if (options.dir.isEmpty()) {
             Folders.delete(dir.getParent());
+        }
+    }
+
+    /** A user may have started a node again with {@code cluster start}. A listed pid may also have passed to another program. */
+    private void adoptStartedByHand() {
+        Path listing = dir.resolve("cluster.json");
+        if (Files.exists(listing)) {
+            Node.readAll(listing).stream()
+                    .filter(node -> Processes.hasArgument(node.pid(), "--data=" + node.data()))
+                    .forEach(node -> processes.adopt(node.pid()));
         }
     }
 

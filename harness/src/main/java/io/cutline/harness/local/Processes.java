@@ -57,6 +57,15 @@ public final class Processes {
                 .orElseThrow();
     }
 
+    /** False if there is no such process, or no {@code /proc}. The JDK reads only the first 4 kB of a command line. */
+    static boolean hasArgument(long pid, String argument) {
+        try {
+            return Files.readString(Path.of("/proc/" + pid + "/cmdline")).contains('\0' + argument + '\0');
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
     void run(String... command) {
         run(new ProcessBuilder(command));
     }
