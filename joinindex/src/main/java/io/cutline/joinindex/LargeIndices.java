@@ -9,6 +9,7 @@ import io.cutline.shard.join.WarmHints;
 import io.cutline.shard.store.LuceneShard;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -19,10 +20,16 @@ import java.util.stream.Collectors;
 final class LargeIndices implements Readiness {
     private static final int TICKS_TOLD = 10;
 
+    /** An index of so small a share of many rows still takes a second or more to warm up. A large join's selective side is often such. */
+    private static final int WARMED_SHARE = 16;
+
     private final Projections projections;
     private final ColumnCache cache;
     private final int manyRows;
     private volatile Map<UUID, List<LuceneShard>> byIndex = Map.of();
+
+    /** The large ones, and those that are only slow to warm up. */
+    private volatile Map<UUID, List<LuceneShard>> slowToWarm = Map.of();
 
     LargeIndices(Projections projections, ColumnCache cache, int manyRows) {
         this.projections = projections;
@@ -34,16 +41,21 @@ final class LargeIndices implements Readiness {
     void findAmong(Collection<LuceneShard> shards) {
         Map<UUID, List<LuceneShard>> all = shards.stream()
                 .collect(Collectors.groupingBy(shard -> shard.settings().index()));
-        all.values()
-                .removeIf(some -> some.stream().mapToLong(LuceneShard::count).sum() < manyRows);
-        byIndex = all;
+        slowToWarm = withAtLeast(manyRows / WARMED_SHARE, all);
+        byIndex = withAtLeast(manyRows, all);
+    }
+
+    private static Map<UUID, List<LuceneShard>> withAtLeast(int rows, Map<UUID, List<LuceneShard>> all) {
+        Map<UUID, List<LuceneShard>> large = new HashMap<>(all);
+        large.values()
+                .removeIf(some -> some.stream().mapToLong(LuceneShard::count).sum() < rows);
+        return large;
     }
 
     @Override
     public boolean isWarming(UUID index) {
-        List<LuceneShard> shards = byIndex.get(index);
-        return shards != null
-                && (projections.isRestoring(index) || shards.stream().anyMatch(LuceneShard::isCold));
+        return (byIndex.containsKey(index) && projections.isRestoring(index))
+                || slowToWarm.getOrDefault(index, List.of()).stream().anyMatch(LuceneShard::isCold);
     }
 
     /** An index's shards are alike, so the one that is most in use stands for all. */

@@ -7,6 +7,7 @@ import io.cutline.core.expr.value.Values;
 import io.cutline.core.knob.Knob;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Transport;
+import io.cutline.core.wire.Added;
 import io.cutline.core.wire.Since;
 import io.cutline.exec.exchange.RemoteWork;
 import io.cutline.metadata.IndexInfo;
@@ -44,19 +45,31 @@ final class KeyLookupService implements NumberSource {
 
     record Renumbered(List<Optional<Renumbering>> answers) {}
 
+    /** @param insists as in {@link ShardInquiry.Call#ask} */
     @Since(9)
-    record PagesQuestion(Subject subject, List<PageWanted> wanted) {}
+    record PagesQuestion(
+            Subject subject,
+            List<PageWanted> wanted,
+
+            @Since(value = 10, early = true) @Added(tag = 0, skippable = true)
+            boolean insists) {}
 
     @Since(9)
     record Pages(List<Optional<ClassPage>> answers) {}
 
+    /** @param insists as in {@link ShardInquiry.Call#ask} */
     @Since(9)
-    record ChangesQuestion(Subject subject, List<ChangesWanted> wanted) {}
+    record ChangesQuestion(
+            Subject subject,
+            List<ChangesWanted> wanted,
+
+            @Since(value = 10, early = true) @Added(tag = 0, skippable = true)
+            boolean insists) {}
 
     @Since(9)
     record Changes(List<Optional<ClassChanges>> answers) {}
 
-    private static final Rpc<PagesQuestion, Pages> CLASS_PAGES =
+    static final Rpc<PagesQuestion, Pages> CLASS_PAGES =
             Rpc.of("join.class_pages", Rpc.Lane.BULK, PagesQuestion.class, Pages.class);
     private static final Rpc<ChangesQuestion, Changes> CLASS_CHANGES =
             Rpc.of("join.class_changes", Rpc.Lane.QUERY, ChangesQuestion.class, Changes.class);
@@ -106,6 +119,7 @@ final class KeyLookupService implements NumberSource {
                 question -> new Pages(Lists.map(
                         question.wanted,
                         wanted -> shardOf(question.subject, wanted.shard(), shards)
+                                .filter(shard -> question.insists || !numberings.warmIfCold(shard, question.subject))
                                 .flatMap(shard -> numberings.classPage(shard, question.subject, wanted)))),
                 cpu.executor(Priority.HEAVY));
         serve(CLASS_CHANGES, question -> answer(question, shards, numberings), cpu.executor(Priority.NORMAL));
@@ -122,6 +136,7 @@ final class KeyLookupService implements NumberSource {
         IntConsumer answer = at -> answers.set(
                 at,
                 shardOf(question.subject, question.wanted.get(at).shard(), shards)
+                        .filter(shard -> question.insists || !numberings.warmIfCold(shard, question.subject))
                         .flatMap(shard ->
                                 numberings.classChanges(shard, question.subject, question.wanted.get(at), mostWrites)));
         // In a burst each shard must first follow thousands of writes, and joins wait for all of them.
@@ -191,7 +206,8 @@ final class KeyLookupService implements NumberSource {
             ToIntFunction<T> end) {
         return new ShardInquiry<>(
                         ranges,
-                        (nodes, some) -> ask(nodes, call, new Question(some, mostNumbers), open),
+                        (nodes, some, _) -> ask(nodes, call, new Question(some, mostNumbers), open),
+                        false,
                         (Range range, T answer) ->
                                 end.applyAsInt(answer) == range.from() && range.to() < Integer.MAX_VALUE)
                 .start(range -> replicasOf(range.name().index(), range.name().shard()));
@@ -201,7 +217,9 @@ final class KeyLookupService implements NumberSource {
     public CompletableFuture<List<Optional<ClassPage>>> pages(Subject subject, List<PageWanted> wanted) {
         return new ShardInquiry<>(
                         wanted,
-                        (nodes, some) -> ask(nodes, CLASS_PAGES, new PagesQuestion(subject, some), Pages::answers),
+                        (nodes, some, insists) ->
+                                ask(nodes, CLASS_PAGES, new PagesQuestion(subject, some, insists), Pages::answers),
+                        true,
                         (PageWanted _, ClassPage _) -> false)
                 .start(page -> replicasOf(subject.origin().index(), page.shard()));
     }
@@ -210,12 +228,13 @@ final class KeyLookupService implements NumberSource {
     public CompletableFuture<List<Optional<ClassChanges>>> changes(Subject subject, List<ChangesWanted> wanted) {
         return new ShardInquiry<>(
                         wanted,
-                        (nodes, some) -> ask(
+                        (nodes, some, insists) -> ask(
                                 nodes,
                                 CLASS_CHANGES,
-                                new ChangesQuestion(subject, some),
-                                areMany(some),
+                                new ChangesQuestion(subject, some, insists),
+                                insists || areMany(some),
                                 Changes::answers),
+                        true,
                         (ChangesWanted asked, ClassChanges answer) -> answer.throughSeqNo() == asked.afterSeqNo()
                                 && asked.throughSeqNo() > asked.afterSeqNo())
                 .start(changes -> replicasOf(subject.origin().index(), changes.shard()));

@@ -116,7 +116,7 @@ public final class QueryEngine implements Engine, AutoCloseable {
         });
         var exchanges = new ExchangeManager(
                 host.health(), host.scheduler(), host.catalog(), settings.branching(), admission::heard);
-        Questions questions = new Questions(host.transport(), exchanges, memory);
+        Questions questions = new Questions(host.transport(), host.health(), exchanges, memory);
         Locator locator = new Locator(host.transport(), host.store().joinIndices(), questions);
         locator.serve(cpu.executor(Priority.NORMAL));
         var summaryRound = new SummaryRound(host.catalog(), exchanges, worker, accounts);
@@ -147,7 +147,8 @@ public final class QueryEngine implements Engine, AutoCloseable {
         new ReplicaWarmer(
                         host.transport(),
                         host.catalog(),
-                        host.store().joinIndices().readiness())
+                        host.store().joinIndices().readiness(),
+                        host.store().numberings())
                 .serve(host.scheduler(), cpu.executor(Priority.NORMAL));
         host.transport()
                 .serve(

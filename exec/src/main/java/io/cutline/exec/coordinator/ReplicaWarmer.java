@@ -4,14 +4,16 @@ import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
 import io.cutline.metadata.MetadataView;
+import io.cutline.plan.algebra.Lists;
 import io.cutline.shard.join.Readiness;
 import io.cutline.shard.join.WarmHints;
+import io.cutline.shard.numbering.Numberings;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /** Tells the nodes that have replicas of this one's shards what queries ask of those, so that each can take them over at full speed. */
-record ReplicaWarmer(Transport transport, MetadataView catalog, Readiness indices) {
+record ReplicaWarmer(Transport transport, MetadataView catalog, Readiness indices, Numberings numberings) {
     private static final Rpc<WarmHints, Rpc.Empty> WISH =
             Rpc.of("join.wish", Rpc.Lane.QUERY, WarmHints.class, Rpc.Empty.class);
 
@@ -21,9 +23,16 @@ record ReplicaWarmer(Transport transport, MetadataView catalog, Readiness indice
     void serve(Scheduler scheduler, Executor executor) {
         transport.serve(
                 WISH,
-                (_, wishes) -> CompletableFuture.runAsync(() -> indices.prepareFor(wishes), executor)
+                (_, wishes) -> CompletableFuture.runAsync(() -> prepareFor(wishes), executor)
                         .thenApply(_ -> Rpc.Empty.INSTANCE));
-        scheduler.repeat(TELL_EVERY, () -> indices.wishes().forEach(this::tell));
+        scheduler.repeat(
+                TELL_EVERY,
+                () -> Lists.concat(indices.wishes(), numberings.wishes()).forEach(this::tell));
+    }
+
+    private void prepareFor(WarmHints wishes) {
+        numberings.prepareFor(wishes);
+        indices.prepareFor(wishes);
     }
 
     private void tell(WarmHints wishes) {

@@ -17,16 +17,23 @@ import java.util.stream.IntStream;
 final class ShardInquiry<Q, T> {
     /** Puts some questions to the first of some nodes that answers, if any does. */
     interface Call<Q, T> {
-        CompletableFuture<Optional<RemoteWork.Answer<List<Optional<T>>>>> ask(List<String> nodes, List<Q> questions);
+        /** @param insists whether every replica has been asked in vain, so that one which is cold should answer once it can */
+        CompletableFuture<Optional<RemoteWork.Answer<List<Optional<T>>>>> ask(
+                List<String> nodes, List<Q> questions, boolean insists);
     }
 
     private final List<Q> questions;
     private final Call<Q, T> call;
+    private final boolean mayBeDeclined;
     private final BiPredicate<Q, T> saysNothing;
     private final List<Optional<T>> answers;
 
-    /** @param saysNothing whether an answer is that of a replica which lags */
-    ShardInquiry(List<Q> questions, Call<Q, T> call, BiPredicate<Q, T> saysNothing) {
+    /**
+     * @param mayBeDeclined whether a replica that is cold gives no answer unless the call insists
+     * @param saysNothing whether an answer is that of a replica which lags
+     */
+    ShardInquiry(List<Q> questions, Call<Q, T> call, boolean mayBeDeclined, BiPredicate<Q, T> saysNothing) {
+        this.mayBeDeclined = mayBeDeclined;
         this.questions = questions;
         this.call = call;
         this.saysNothing = saysNothing;
@@ -46,13 +53,24 @@ final class ShardInquiry<Q, T> {
     }
 
     private CompletableFuture<Void> ask(List<String> nodes, List<Integer> positions) {
+        return ask(nodes, positions, false)
+                .thenCompose(_ -> ask(
+                        nodes,
+                        Lists.filter(
+                                positions,
+                                at -> mayBeDeclined && answers.get(at).isEmpty()),
+                        true));
+    }
+
+    private CompletableFuture<Void> ask(List<String> nodes, List<Integer> positions, boolean insists) {
         if (nodes.isEmpty() || positions.isEmpty()) {
             return CompletableFuture.completedFuture(null);
         }
-        return call.ask(nodes, Lists.map(positions, questions::get))
+        return call.ask(nodes, Lists.map(positions, questions::get), insists)
                 .thenCompose(given -> given.map(answer -> ask(
                                 Lists.filter(nodes, node -> !node.equals(answer.node())),
-                                take(positions, answer.reply())))
+                                take(positions, answer.reply()),
+                                insists))
                         .orElseGet(() -> CompletableFuture.completedFuture(null)));
     }
 

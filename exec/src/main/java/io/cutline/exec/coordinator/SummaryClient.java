@@ -42,6 +42,9 @@ final class SummaryClient {
 
     private static final int MOST_KINDS = 4096;
 
+    /** A stand-in is asked too after this part of the time for which a holder waits for its summary. */
+    private static final int PATIENCE_SHARE = 2;
+
     /** Classes, and what they cost. */
     record Selected(ClassSelection classes, Traffic traffic) {}
 
@@ -75,7 +78,7 @@ final class SummaryClient {
             return Optional.empty();
         }
         IndexInfo index = scans.indexOf(origin);
-        if (isAllHere(index) || tries.demandOf(kind) == 0) {
+        if (isAllHere(index) || lacksAGroup(index) || tries.demandOf(kind) == 0) {
             return Optional.empty();
         }
         var question = new SummaryHolder.Question(
@@ -105,19 +108,28 @@ final class SummaryClient {
         return index.groups().stream().allMatch(group -> group.readers().contains(self));
     }
 
+    /** The holder would wait for that group in vain, before the query's own scan does. */
+    private boolean lacksAGroup(IndexInfo index) {
+        return index.groups().stream()
+                .anyMatch(group -> group.readers().stream()
+                        .allMatch(node -> host.health().peer(node).isSuspect()));
+    }
+
     /** A node of an earlier build refuses the call. So a failure only leads to a probe, which tells such a node from a lost one. */
     private Optional<RemoteWork.Answer<SummaryHolder.Answer>> ask(
             Scans scans, IndexInfo index, SummaryHolder.Request request) {
         Timings timings = host.health().timings();
         Duration timeout = timings.longestDoubt().multipliedBy(2);
-        RemoteWork<Optional<SummaryHolder.Answer>> work = (node, _) -> host.transport()
-                .call(node, SummaryHolder.SELECT, request, timeout)
-                .handle((answer, failure) -> {
-                    if (failure != null) {
-                        host.health().peer(node).probe();
-                    }
-                    return Optional.ofNullable(answer);
-                });
+        RemoteWork<Optional<SummaryHolder.Answer>> work = RemoteWork.quick(
+                timings.longestDoubt().dividedBy(PATIENCE_SHARE),
+                node -> host.transport()
+                        .call(node, SummaryHolder.SELECT, request, timeout)
+                        .handle((answer, failure) -> {
+                            if (failure != null) {
+                                host.health().peer(node).probe();
+                            }
+                            return Optional.ofNullable(answer);
+                        }));
         var route = new RemoteWork.Route(holdersOf(index), timings.doubtAfter(), timings.longestDoubt());
         try (var exchange = scans.coordinator().exchanges().open(work, route, RemoteWork.WHOLE, scans.memory())) {
             return scans.control()

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /**
  * Work of one split, which its sender can do itself if no other node will. Its {@link Exchange} then ends with cursors
@@ -26,6 +27,21 @@ public interface RemoteWork<R> {
 
     record Answer<R>(String node, R reply) {}
 
+    /** Work of one call, which straggles once it has taken so long. */
+    static <R> RemoteWork<R> quick(Duration patience, Function<String, CompletableFuture<R>> call) {
+        return new RemoteWork<>() {
+            @Override
+            public CompletableFuture<R> send(String node, List<ShardCursor> cursors) {
+                return call.apply(node);
+            }
+
+            @Override
+            public Optional<Duration> patience() {
+                return Optional.of(patience);
+            }
+        };
+    }
+
     /** Cancelling the future should stop it. */
     CompletableFuture<R> send(String node, List<ShardCursor> cursors);
 
@@ -37,6 +53,11 @@ public interface RemoteWork<R> {
     /** Whether the call under way has taken so much longer than others like it that the next node should be asked too. */
     default boolean isStraggling() {
         return false;
+    }
+
+    /** The time after which any call counts as straggling, for work that is quick wherever a node is sound. */
+    default Optional<Duration> patience() {
+        return Optional.empty();
     }
 
     /** The memory that the reply takes while it waits for the reader. */

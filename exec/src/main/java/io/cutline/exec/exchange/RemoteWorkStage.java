@@ -5,6 +5,7 @@ import io.cutline.exec.exchange.RemoteWork.Answer;
 import io.cutline.net.health.Peer;
 import io.cutline.net.health.PeerHealth;
 import io.cutline.plan.physical.ShardCursor;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -75,7 +76,7 @@ record RemoteWorkStage<R>(PeerHealth health, RemoteWork<R> work, RemoteWork.Rout
         private final String node;
         private final Peer peer;
         private final CompletableFuture<R> reply;
-        private boolean straggling;
+        private boolean mayStraggle;
 
         Call(RemoteWork<R> work, String node, Peer peer, CompletableFuture<R> reply) {
             this.work = work;
@@ -91,13 +92,14 @@ record RemoteWorkStage<R>(PeerHealth health, RemoteWork<R> work, RemoteWork.Rout
 
         @Override
         public OptionalLong patienceNanos() {
-            straggling = work.isStraggling();
-            return straggling ? OptionalLong.of(0) : OptionalLong.empty();
+            Optional<Duration> patience = work.isStraggling() ? Optional.of(Duration.ZERO) : work.patience();
+            mayStraggle = patience.isPresent();
+            return patience.map(time -> OptionalLong.of(time.toNanos())).orElseGet(OptionalLong::empty);
         }
 
         @Override
         public void beaten() {
-            if (straggling) {
+            if (mayStraggle) {
                 peer.straggled();
             }
         }

@@ -51,7 +51,7 @@ final class SelectTask extends NumbersTask {
 
     @Override
     Outcome read(List<Readers.Position> shards) {
-        if (request.mayDecline() && fragment.isWarming() && !shards.isEmpty() && isWorthAnotherReplica(shards)) {
+        if (!shards.isEmpty() && goElsewhere(shards) && isWarming(shards)) {
             return new Outcome(List.of(), List.of(), 0, List.of(), shards, 0);
         }
         MemoryAccount account = newContext(memory).account(memory);
@@ -90,6 +90,12 @@ final class SelectTask extends NumbersTask {
             awaitFirstNumbers(select.key());
         }
         return new Outcome(List.of(), selections, bytes, rest, declined, visited);
+    }
+
+    private boolean isWarming(List<Readers.Position> shards) {
+        List<Column> columns = fragment.fragment().scan().columns();
+        return fragment.isWarming()
+                || Lists.any(shards, shard -> fragment.numberings().isWarming(shard.reader(), columns));
     }
 
     /** Empty unless classes or their summary are wanted, and all these shards can give them. */

@@ -1,6 +1,7 @@
 package io.cutline.exec.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutline.core.data.Column;
 import io.cutline.core.data.FieldType;
@@ -17,6 +18,8 @@ import io.cutline.core.rpc.NoReply;
 import io.cutline.exec.Execution;
 import io.cutline.exec.exchange.Branching;
 import io.cutline.exec.task.ScanRequest;
+import io.cutline.metadata.GroupInfo;
+import io.cutline.metadata.IndexInfo;
 import io.cutline.net.health.Peer;
 import io.cutline.plan.logical.Plan;
 import io.cutline.plan.logical.Plan.Join.Kind;
@@ -24,13 +27,17 @@ import io.cutline.shard.ProjectionMode;
 import io.cutline.shard.ScanSpec;
 import io.cutline.shard.ShardStore;
 import io.cutline.shard.Write;
+import io.cutline.shard.join.ClassSource;
 import io.cutline.shard.join.IndexJoin;
 import io.cutline.shard.join.JoinIndices;
 import io.cutline.shard.join.JoinScanner;
 import io.cutline.shard.join.Morsels;
 import io.cutline.shard.join.NumberSource;
+import io.cutline.shard.join.Origin;
+import io.cutline.shard.numbering.ClassPage;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -307,6 +314,63 @@ class ClassJoinTest {
             cluster.health("n3").peer(holder).paced(3);
 
             assertThat(awaitSharedSummary()).isNotEqualTo(holder);
+        }
+    }
+
+    @Test
+    void noHolderIsAskedWhileAGroupOfTheOriginIsLost() throws IOException {
+        try (Tuning.Applied _ = withSummaries()) {
+            start(TestCluster.SETTINGS.with(KeyNumbering.ON), (_, store) -> store.joinIndices());
+            awaitSharedSummary();
+            List<String> lost = cluster.indices().get("sellers").groups().stream()
+                    .map(GroupInfo::readers)
+                    .filter(nodes -> !nodes.contains("n3"))
+                    .findFirst()
+                    .orElseThrow();
+            for (String node : lost) {
+                cluster.network.kill(node);
+                cluster.health("n3").peer(node).failed();
+            }
+            CompletableFuture<Object> first = new CompletableFuture<>();
+            cluster.network.watchRequests((_, request) -> {
+                if (request instanceof SummaryHolder.Request || request instanceof ScanRequest) {
+                    first.complete(request);
+                }
+            });
+
+            assertThatThrownBy(() -> check("n3", fromSomeGrade())).hasMessageContaining("no replica can serve");
+            assertThat(first.join()).isInstanceOf(ScanRequest.class);
+        }
+    }
+
+    @Test
+    void aColdReplicaOfALargeOriginDeclinesUnlessAllHave() throws IOException {
+        try (Tuning.Applied _ = Tuning.apply(Tuning.of(Map.of("local_numberings.many_rows", 1), _ -> false))) {
+            start(TestCluster.SETTINGS.with(KeyNumbering.ON), (_, store) -> store.joinIndices());
+            Plan keys = new Plan.Scan("sellers", columnsOf(ORIGIN), compare(Op.GE, GRADE, 2L), List.of(0));
+            check(totals(Plans.join(Kind.SEMI, ALL_FACTS, keys)));
+            IndexInfo sellers = cluster.indices().get("sellers");
+            var origin = new Origin(
+                    sellers.uuid(),
+                    sellers.settings().shards(),
+                    columnsOf(ORIGIN).getFirst());
+            var byLand = new ClassSource.Subject(
+                    origin, sellers.epoch(), List.of(columnsOf(ORIGIN).get(1)));
+            var page = new ClassSource.PageWanted(0, cluster.cut().seqNos(sellers)[0], Optional.empty(), 0);
+            List<String> replicas = sellers.groupOf(0).readers();
+            BiFunction<String, Boolean, Optional<ClassPage>> ask = (node, insists) -> cluster.transport("n3")
+                    .call(
+                            node,
+                            KeyLookupService.CLASS_PAGES,
+                            new KeyLookupService.PagesQuestion(byLand, List.of(page), insists),
+                            Duration.ofMinutes(1))
+                    .join()
+                    .answers()
+                    .getFirst();
+
+            assertThat(ask.apply(replicas.getFirst(), false)).isEmpty();
+            assertThat(ask.apply(replicas.getFirst(), true)).isPresent();
+            assertThat(ask.apply(replicas.getFirst(), false)).isPresent();
         }
     }
 

@@ -205,6 +205,10 @@ final class LocalEpoch {
         use(numbering -> warm(numbering, Optional.empty()));
     }
 
+    void layOutWanted() {
+        use(numbering -> readNewest(numbering, numbering.columns()::layOutWanted));
+    }
+
     /** Takes in the shard's writes so far, or is dropped. */
     void follow() {
         long maxSeqNo = shard.maxSeqNo();

@@ -3,6 +3,7 @@ package io.cutline.shard.numbering;
 import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.cpu.Effort;
 import io.cutline.core.data.Column;
+import io.cutline.core.knob.Knob;
 import io.cutline.shard.ProjectionMode;
 import io.cutline.shard.ScanSpec;
 import io.cutline.shard.Shard;
@@ -11,6 +12,7 @@ import io.cutline.shard.Write;
 import io.cutline.shard.column.ColumnCache;
 import io.cutline.shard.join.ClassSource;
 import io.cutline.shard.join.PinnedJoins;
+import io.cutline.shard.join.WarmHints;
 import io.cutline.shard.part.LiveShard;
 import io.cutline.shard.part.PartsReader;
 import io.cutline.shard.scan.PartScan;
@@ -26,6 +28,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.apache.lucene.util.IOFunction;
 import org.apache.lucene.util.IORunnable;
 import org.slf4j.Logger;
@@ -43,6 +46,11 @@ public final class LocalNumberings implements Numberings {
     private static final long AWAITED_ROWS_IF_CROWDED = 4_000_000;
 
     private static final long BYTES_PER_CROWDED_ROW = 160;
+
+    /** To lay out a column of so many rows takes far longer than to ask another replica. */
+    private static final Knob MANY_ROWS = new Knob("local_numberings.many_rows", 500_000, 16);
+
+    private static final int TICKS_TOLD = 10;
 
     private final ProjectionMode mode;
     private final Room room;
@@ -92,7 +100,7 @@ public final class LocalNumberings implements Numberings {
 
     /** After a shard has applied an entry. */
     public void applied(ShardNumberings shard) {
-        if (!shard.awaitsAny() && !shard.isCold()) {
+        if (!shard.needsWarming()) {
             return;
         }
         if (mode == ProjectionMode.OFF) {
@@ -199,6 +207,60 @@ public final class LocalNumberings implements Numberings {
     public Optional<ClassChanges> classChanges(
             Shard shard, ClassSource.Subject subject, ClassSource.ChangesWanted wanted, int mostWrites) {
         return feedOf(shard, subject).flatMap(feed -> feed.changes(wanted, mostWrites));
+    }
+
+    @Override
+    public boolean warmIfCold(Shard shard, ClassSource.Subject subject) {
+        return numberingsOf(shard)
+                .filter(some -> some.shard().count() * subject.origin().shards() >= MANY_ROWS.value())
+                .filter(some -> want(some, subject.origin().key(), subject.columns()) || some.isCold())
+                .isPresent();
+    }
+
+    /** Says whether any is missing. */
+    private boolean want(ShardNumberings shard, Column key, List<Column> columns) {
+        boolean missing = shard.want(key, columns);
+        if (missing) {
+            preparations.add(shard);
+        }
+        return missing;
+    }
+
+    @Override
+    public boolean isWarming(ShardReader reader, List<Column> columns) {
+        ShardNumberings shard = shards.get(((PartsReader) reader).source());
+        return shard != null && shard.isWarming(columns);
+    }
+
+    @Override
+    public List<WarmHints> wishes() {
+        Map<UUID, List<ShardNumberings>> byIndex = shards.values().stream()
+                .collect(Collectors.groupingBy(shard -> shard.shard().settings().index()));
+        List<WarmHints> wishes = new ArrayList<>();
+        byIndex.forEach((index, some) -> {
+            if (some.stream().mapToLong(shard -> shard.shard().count()).sum() >= MANY_ROWS.value()) {
+                List<WarmHints.Numbered> asked = some.stream()
+                        .flatMap(shard -> shard.columnsAskedSince(room.tick() - TICKS_TOLD))
+                        .distinct()
+                        .toList();
+                if (!asked.isEmpty()) {
+                    wishes.add(new WarmHints(index, List.of(), List.of(), asked));
+                }
+            }
+        });
+        return wishes;
+    }
+
+    @Override
+    public void prepareFor(WarmHints wishes) {
+        if (wishes.numbered().isEmpty() || room.isCrowded()) {
+            return;
+        }
+        for (ShardNumberings shard : shards.values()) {
+            if (shard.shard().settings().index().equals(wishes.index())) {
+                wishes.numbered().forEach(wish -> want(shard, wish.key(), List.of(wish.column())));
+            }
+        }
     }
 
     /** A worker that follows a shard needs its numbers to be renewed, as a scan does. */

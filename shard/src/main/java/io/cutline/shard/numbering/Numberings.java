@@ -7,6 +7,7 @@ import io.cutline.shard.Shard;
 import io.cutline.shard.ShardReader;
 import io.cutline.shard.Write;
 import io.cutline.shard.join.ClassSource;
+import io.cutline.shard.join.WarmHints;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -66,6 +67,27 @@ public interface Numberings {
     /** Answers {@link ClassSource#changes}, for no more than so many writes. */
     Optional<ClassChanges> classChanges(
             Shard shard, ClassSource.Subject subject, ClassSource.ChangesWanted wanted, int mostWrites);
+
+    /**
+     * Whether a replica of a large origin lacks some of these columns, and would have to read all its rows to answer about its classes.
+     * It then lays them out in the background.
+     */
+    default boolean warmIfCold(Shard shard, ClassSource.Subject subject) {
+        return false;
+    }
+
+    /** Whether a scan of these columns would wait for the shard's numbers to be opened, or for a layout that has been begun or asked for. */
+    default boolean isWarming(ShardReader reader, List<Column> columns) {
+        return false;
+    }
+
+    /** For each large origin, the columns that have been asked for in the last seconds. */
+    default List<WarmHints> wishes() {
+        return List.of();
+    }
+
+    /** Sets about laying out what another node has been asked for, if there is room to spare. */
+    default void prepareFor(WarmHints wishes) {}
 
     /** Puts an entry in a shard's log. It must not block, and may fail. */
     interface Proposer {

@@ -10,8 +10,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.Stream;
 
-/** The columns that scans use, in the order of one epoch's slots. Any thread may ask, and the first to ask lays one out. */
+/**
+ * The columns that scans use, in the order of one epoch's slots. Any thread may ask, and the first to ask lays one out. A column may also
+ * be {@linkplain #want wanted}, and is then laid out in the background.
+ */
 final class OrderedColumns {
     private static final int TICKS_UNTIL_IDLE = 3600;
 
@@ -33,13 +39,14 @@ final class OrderedColumns {
     /** A code for every slot that the reader sees. Empty if the column has too many texts, or there is no room, or the reader is too old. */
     Optional<Ordered> get(Column column, NumberedReader reader) {
         Holder holder = byColumn.computeIfAbsent(column, Holder::new);
-        if (holder.usedAtTick != room.tick()) {
+        if (holder.askedAtTick != room.tick()) {
+            holder.askedAtTick = room.tick();
             holder.usedAtTick = room.tick();
         }
         long seqNo = reader.reader().seqNo();
         Ordered known = holder.ordered;
         if (known == null || known.throughSeqNo() < seqNo) {
-            known = CpuScheduler.keepingCore(() -> holder.extend(reader));
+            known = holder.extend(reader);
         }
         return Optional.ofNullable(known).filter(ordered -> ordered.floorSeqNo() <= seqNo);
     }
@@ -47,7 +54,35 @@ final class OrderedColumns {
     /** Whether {@link #get} would have to read the whole column. */
     boolean wouldLayOut(Column column) {
         Holder holder = byColumn.get(column);
-        return holder == null || (holder.ordered == null && holder.codes != Integer.MAX_VALUE);
+        return holder == null || holder.isMissing();
+    }
+
+    /** Keeps a column, or leaves it for {@link #layOutWanted}. Says whether it is missing. */
+    boolean want(Column column) {
+        Holder holder = byColumn.computeIfAbsent(column, Holder::new);
+        holder.usedAtTick = room.tick();
+        boolean missing = holder.isMissing();
+        if (missing) {
+            holder.coming = true;
+        }
+        return missing;
+    }
+
+    /** Whether the column is missing, and is being laid out or about to be. */
+    boolean isComing(Column column) {
+        Holder holder = byColumn.get(column);
+        return holder != null && holder.coming && holder.isMissing();
+    }
+
+    void layOutWanted(NumberedReader reader) {
+        byColumn.values().stream().filter(holder -> holder.coming).forEach(holder -> holder.extend(reader));
+    }
+
+    /** Those that it has, and that {@link #get} has given at or after a tick. */
+    Stream<Column> askedSince(long tick) {
+        return byColumn.values().stream()
+                .filter(holder -> holder.ordered != null && holder.askedAtTick >= tick)
+                .map(holder -> holder.column);
     }
 
     /** How many codes the column had when it was last laid out, or 1. */
@@ -93,8 +128,13 @@ final class OrderedColumns {
 
     private final class Holder {
         private final Column column;
+        private final Lock lock = new ReentrantLock();
         private volatile Ordered ordered;
         private volatile long usedAtTick;
+        private volatile long askedAtTick = Long.MIN_VALUE;
+
+        /** From when it is wanted, or a layout begins, until that has ended. */
+        private volatile boolean coming;
 
         /** The highest of all once it is known to have too many texts. */
         private volatile int codes = 1;
@@ -105,7 +145,28 @@ final class OrderedColumns {
             this.column = column;
         }
 
-        synchronized Ordered extend(NumberedReader reader) {
+        boolean isMissing() {
+            return ordered == null && codes != Integer.MAX_VALUE;
+        }
+
+        /** Those who wait for another's layout hold no core, or a few would stop all the node's queries. */
+        @SuppressWarnings("LockNotBeforeTry")
+        Ordered extend(NumberedReader reader) {
+            if (isMissing()) {
+                CpuScheduler.lock(lock);
+            } else {
+                lock.lock();
+            }
+            try {
+                coming = isMissing();
+                return CpuScheduler.keepingCore(() -> extendUnderLock(reader));
+            } finally {
+                coming = false;
+                lock.unlock();
+            }
+        }
+
+        private Ordered extendUnderLock(NumberedReader reader) {
             if (codes == Integer.MAX_VALUE
                     || (ordered != null
                             && ordered.throughSeqNo() >= reader.reader().seqNo())) {
@@ -173,9 +234,14 @@ final class OrderedColumns {
             return bySlot;
         }
 
-        synchronized void drop() {
-            ordered = null;
-            charge();
+        void drop() {
+            lock.lock();
+            try {
+                ordered = null;
+                charge();
+            } finally {
+                lock.unlock();
+            }
         }
 
         private void charge() {

@@ -4,6 +4,7 @@ import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.cpu.Effort;
 import io.cutline.core.data.Column;
 import io.cutline.core.wire.Codec;
+import io.cutline.shard.join.WarmHints;
 import io.cutline.shard.numbering.Epochs.Epoch;
 import io.cutline.shard.part.LiveShard;
 import io.cutline.shard.part.PartsReader;
@@ -41,6 +42,7 @@ public final class ShardNumberings implements AutoCloseable {
 
     private volatile Copies copies;
     private volatile boolean cold;
+    private volatile boolean wantsColumns;
     private volatile CompletableFuture<Void> nextEpoch = new CompletableFuture<>();
 
     /** Those that the last commit has, and one that is under way. Their files stay. */
@@ -157,16 +159,65 @@ public final class ShardNumberings implements AutoCloseable {
         return all().stream().anyMatch(LocalEpoch::isAwaited);
     }
 
+    /** Whether {@link #warm} has anything to do. */
+    boolean needsWarming() {
+        return cold || wantsColumns || awaitsAny();
+    }
+
+    /** Has the next {@link #warm} lay these out in the newest epoch that is ready. Says whether any is missing there. */
+    boolean want(Column key, List<Column> columns) {
+        boolean missing = false;
+        for (LocalEpoch copy : of(key).reversed()) {
+            Optional<Numbering> numbering = copy.numbering();
+            if (numbering.isPresent()) {
+                for (Column column : columns) {
+                    missing |= numbering.get().columns().want(column);
+                }
+                break;
+            }
+        }
+        if (missing) {
+            wantsColumns = true;
+        }
+        return missing;
+    }
+
+    /** Whether a scan of these columns would wait for work that is under way, or is about to be. */
+    boolean isWarming(List<Column> columns) {
+        for (LocalEpoch copy : all()) {
+            if (copy.numbering()
+                    .filter(numbering -> columns.stream().anyMatch(numbering.columns()::isComing))
+                    .isPresent()) {
+                return true;
+            }
+        }
+        return cold;
+    }
+
+    /** Those that scans and workers have asked for, at or after a tick. */
+    Stream<WarmHints.Numbered> columnsAskedSince(long tick) {
+        return all().stream()
+                .flatMap(copy -> copy.numbering().stream())
+                .flatMap(numbering -> numbering
+                        .columns()
+                        .askedSince(tick)
+                        .map(column -> new WarmHints.Numbered(numbering.epoch().key(), column)));
+    }
+
     /** Whether it opened with epochs whose columns have yet to be laid out. */
     public boolean isCold() {
         return cold;
     }
 
-    /** Prepares all its epochs, and lays out the columns that scans are likely to use. */
+    /** Prepares all its epochs, and lays out the columns that are wanted or that scans are likely to use. */
     void warm() {
         try {
-            prepare(_ -> true);
-            all().forEach(LocalEpoch::warm);
+            if (cold || awaitsAny()) {
+                prepare(_ -> true);
+                all().forEach(LocalEpoch::warm);
+            }
+            wantsColumns = false;
+            all().forEach(LocalEpoch::layOutWanted);
         } finally {
             cold = false;
         }
