@@ -8,6 +8,6 @@ Found by a model's independent record of clients, with `named_cut_fails_at_a_swi
 
 **The fix.** A cut of the present is given up and begun again when a name has moved. A write whose index is being reshaped asks the leader for the state before it decides.
 
-**Tests.** Only the scripts, since both are races.
+`PUT /_mapping`, a change of `gc_deletes` and a feed's first page failed in the same way. Each now begins again on the index that has the name, if a switch has come between.
 
-**Left.** `PUT /_mapping` and `gc_deletes` can still get 503 at a switch, and so can the start of a feed.
+**Tests.** The scripts, and `ReshapeTest.changesOfTheMappingAndFirstPagesOfTheFeedOutlastSwitches`. All are races.

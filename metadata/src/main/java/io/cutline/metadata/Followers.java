@@ -56,6 +56,13 @@ public final class Followers {
         return state.index(then.name()).filter(now -> now.line().equals(then.line()));
     }
 
+    /** Whether a reshape has moved that index's name since then, if only there and back. */
+    public static boolean hasSwitchedSince(IndexInfo then, ClusterState state) {
+        return holderFor(then, state)
+                .filter(now -> !now.uuid().equals(then.uuid()) || now.namedIn() != then.namedIn())
+                .isPresent();
+    }
+
     /**
      * The state for a reader of an earlier time, in which each follower that then held its name has it again.
      *

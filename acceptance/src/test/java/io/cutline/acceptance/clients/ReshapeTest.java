@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.cutline.harness.local.LocalCluster;
 import io.cutline.tools.client.Json;
 import io.cutline.tools.client.RestClient;
+import io.cutline.tools.util.Threads;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -15,6 +16,8 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -76,6 +79,35 @@ class ReshapeTest {
     private static JsonNode awaitStatus(String index, Predicate<JsonNode> wanted) {
         return await().atMost(PATIENCE)
                 .until(() -> rest.get("/" + index + "/_reshape").json(), wanted);
+    }
+
+    @Test
+    void changesOfTheMappingAndFirstPagesOfTheFeedOutlastSwitches() {
+        create("busy", "integer");
+        reshape("busy", "?wait_for_completion", ONE_SHARD).require();
+        CompletableFuture<Void> switches = CompletableFuture.runAsync(() -> IntStream.range(0, 8)
+                .forEach(turn -> rest.post(
+                                "/busy/_reshape/%s?wait_for_completion"
+                                        .formatted(turn % 2 == 0 ? "_revert" : "_switch"),
+                                "")
+                        .require()));
+        List<IntConsumer> requests = List.of(
+                n -> cluster.rest(1)
+                        .put("/busy/_mapping", "{\"properties\": {\"f%d\": {\"type\": \"long\"}}}".formatted(n % 500))
+                        .require(),
+                n -> cluster.rest(2)
+                        .put("/busy/_settings", "{\"index\": {\"gc_deletes\": \"%ds\"}}".formatted(600 + n))
+                        .require(),
+                _ -> cluster.rest(1).post("/busy/_changes", "{}").require());
+
+        requests.stream()
+                .map(request -> Threads.start(() -> IntStream.iterate(0, _ -> !switches.isDone(), n -> n + 1)
+                        .forEach(request)))
+                .toList()
+                .forEach(CompletableFuture::join);
+
+        switches.join();
+        assertThat(latest("SELECT count(*), count(f0) FROM busy").get("rows")).hasToString("[[50,0]]");
     }
 
     @Test

@@ -18,6 +18,7 @@ import io.cutline.metadata.Author;
 import io.cutline.metadata.ClientPresence;
 import io.cutline.metadata.ClusterState;
 import io.cutline.metadata.Deletion;
+import io.cutline.metadata.Followers;
 import io.cutline.metadata.GroupInfo;
 import io.cutline.metadata.Health;
 import io.cutline.metadata.IndexInfo;
@@ -207,16 +208,13 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
 
     @Override
     public CompletableFuture<Void> putMapping(String index, Mapping added) {
-        return run(() -> changeMapping(
-                index,
-                Optional.empty(),
-                added.fields(),
-                held -> new Command.PutMapping(index, added, held.revision())));
+        return run(() ->
+                changeHolder(index, added.fields(), held -> new Command.PutMapping(index, added, held.revision())));
     }
 
     @Override
     public CompletableFuture<IndexInfo> offerFields(IndexInfo index, Function<Mapping, List<Mapping.Field>> newTo) {
-        return supply(() -> changeMapping(index.name(), Optional.of(index.uuid()), List.of(), held -> {
+        return supply(() -> changeMapping(index.name(), index.uuid(), List.of(), held -> {
                     List<Mapping.Field> fields = newTo.apply(
                             metadata.state().requireIndex(index.name()).mapping());
                     return new Command.OfferFields(index.name(), held.inPlaceOf(fields));
@@ -237,29 +235,48 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
         // Every node must hear that an import has begun. Only the groups go by its later rounds.
         return supply(() -> index.mapping().isBeingImported()
                         ? changeForGroups(index, begin)
-                        : changeMapping(index.name(), Optional.of(index.uuid()), List.of(), begin))
+                        : changeMapping(index.name(), index.uuid(), List.of(), begin))
                 .thenApply(changed -> changed.mapping().revision());
     }
 
     @Override
     public CompletableFuture<Void> keepDeletes(String index, long millis) {
-        return run(() -> changeMapping(
-                index, Optional.empty(), List.of(), held -> new Command.KeepDeletes(index, millis, held.revision())));
+        return run(
+                () -> changeHolder(index, List.of(), held -> new Command.KeepDeletes(index, millis, held.revision())));
+    }
+
+    /** For a change that may be made twice, and is meant for whichever index of a reshape has the name. */
+    private void changeHolder(String index, List<Mapping.Field> declared, Function<HeldMappings, Command> given)
+            throws InterruptedException, ExecutionException {
+        metadata.syncPatiently().get();
+        for (IndexInfo holder = awaitOpen(index); ; ) {
+            try {
+                changeMapping(index, holder.uuid(), declared, given);
+                return;
+            } catch (CutlineException | ExecutionException failure) {
+                boolean mayBeBehind = CutlineException.of(failure).code() == ErrorCode.UNAVAILABLE
+                        && Followers.of(holder, metadata.state()).isPresent();
+                ClusterState state = mayBeBehind ? metadata.syncPatiently().get() : metadata.state();
+                if (!Followers.hasSwitchedSince(holder, state)) {
+                    throw failure;
+                }
+                holder = state.requireIndex(index);
+            }
+        }
     }
 
     /**
      * Shards keep the fields that a loss of metadata has made it forget, and their values can be read as no other type. So after a rescue
      * the groups take new fields first. They are asked again afterwards, as a node that is cut off may still send a forgotten one.
      *
-     * @param known the index by whose rules the change was made, if any
+     * @param meant the index by whose rules the change was made
      * @param declared must agree with the groups even if the metadata has them already
      */
     private IndexInfo changeMapping(
-            String index, Optional<UUID> known, List<Mapping.Field> declared, Function<HeldMappings, Command> given)
+            String index, UUID meant, List<Mapping.Field> declared, Function<HeldMappings, Command> given)
             throws InterruptedException, ExecutionException {
         boolean rescued = metadata.syncPatiently().get().metadata().rescue().number() > 0;
         IndexInfo open = awaitOpen(index);
-        UUID meant = known.orElse(open.uuid());
         HeldMappings held = heldMappings(open);
         Command command = new Command.Together(List.of(new Command.RequireIndex(index, meant), given.apply(held)));
         ClusterState state = metadata.state();

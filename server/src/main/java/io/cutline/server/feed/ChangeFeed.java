@@ -4,11 +4,14 @@ import com.google.common.collect.Maps;
 import io.cutline.cluster.data.GroupCalls.Operation;
 import io.cutline.cluster.data.GroupCalls.Result;
 import io.cutline.cluster.write.FeedCalls;
+import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.wire.WireLevel;
 import io.cutline.cut.CutLease;
 import io.cutline.cut.Cuts;
 import io.cutline.cut.ReadView;
+import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.Followers;
 import io.cutline.metadata.GroupInfo;
 import io.cutline.metadata.IndexInfo;
 import io.cutline.metadata.MetadataView;
@@ -24,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
@@ -60,6 +64,22 @@ public final class ChangeFeed {
 
     /** @param charge is told of the bytes of changes before they are asked for, and may refuse them */
     public Page read(Wanted wanted, MetadataView catalog, LongConsumer charge) {
+        try {
+            return readOnce(wanted, catalog, charge);
+        } catch (CutlineException | CompletionException failure) {
+            // A first page is of whichever index of a reshape has the name.
+            IndexInfo then = wanted.index();
+            ClusterState state = catalog.state();
+            if (wanted.after().isPresent() || !Followers.hasSwitchedSince(then, state)) {
+                throw failure;
+            }
+            var anew =
+                    new Wanted(state.requireIndex(then.name()), Optional.empty(), wanted.feed(), wanted.mostChanges());
+            return read(anew, catalog, charge);
+        }
+    }
+
+    private Page readOnce(Wanted wanted, MetadataView catalog, LongConsumer charge) {
         IndexInfo index = requireReadable(wanted.index());
         FeedCursor from = wanted.after().orElseGet(() -> beginning(index));
         from.requireFits(index);
