@@ -387,8 +387,8 @@
               <cutline.home>${maven.multiModuleProjectDirectory}</cutline.home>
               <org.slf4j.simpleLogger.defaultLogLevel>warn</org.slf4j.simpleLogger.defaultLogLevel>
               <tests.hash_seed>1</tests.hash_seed>
-              <!-- Its own 10 s are too few on crowded cores. At 60 s a timer of the product could end a wait. -->
-              <awaitility.defaultTimeout>PT40S</awaitility.defaultTimeout>
+              <!-- From 15 s on, a scan's timeout could end a wait that a cancellation should. -->
+              <awaitility.defaultTimeout>PT14S</awaitility.defaultTimeout>
             </systemPropertyVariables>
           </configuration>
         </plugin>

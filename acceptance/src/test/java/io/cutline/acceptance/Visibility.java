@@ -1,13 +1,15 @@
 package io.cutline.acceptance;
 
-import static org.awaitility.Awaitility.await;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.cutline.tools.client.RestClient;
-import java.time.Duration;
 import java.util.function.Supplier;
 
 /** One refresh gives up after 5 s, or on a node that is 1.5 s late, and is a success all the same. Cold nodes on crowded cores can be that slow. */
 public final class Visibility {
+    private static final int MOST_REPEATS = 3;
+
     private Visibility() {}
 
     /** Returns once every node's SQL sees what has been written to these indices. */
@@ -16,10 +18,14 @@ public final class Visibility {
     }
 
     public static void awaitBy(Supplier<RestClient.Response> refresh) {
-        await().atMost(Duration.ofMinutes(2))
-                .pollDelay(Duration.ZERO)
-                .pollInSameThread()
-                .until(() ->
-                        refresh.get().require().requiredAt("/_shards/failed").asInt() == 0);
+        JsonNode shards = refresh.get().require().required("_shards");
+        for (int repeats = 0;
+                repeats < MOST_REPEATS && shards.required("failed").asInt() > 0;
+                repeats++) {
+            shards = refresh.get().require().required("_shards");
+        }
+        assertThat(shards.required("failed").asInt())
+                .as("a refresh gave %s", shards)
+                .isZero();
     }
 }

@@ -230,9 +230,9 @@ class HungryTest {
         }
     }
 
-    /** Each value has 131,000 digits, and takes tens of milliseconds to write out. It goes first, while no other test's work holds memory. */
+    /** Each value has 131,000 digits, and takes tens of milliseconds to write out. It goes last, to meet any memory that the others have left held. */
     @Test
-    @Order(0)
+    @Order(Integer.MAX_VALUE)
     void aTimeoutEndsTheWritingOfOneRow() {
         String query =
                 "SELECT x" + ", x".repeat(600) + " FROM (SELECT max(7e131000 / 3 + n) AS x FROM tiny WHERE n = 1) t";

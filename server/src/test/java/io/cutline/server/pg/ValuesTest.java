@@ -3,6 +3,8 @@ package io.cutline.server.pg;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.EnumMultiset;
+import com.google.common.collect.Multiset;
 import io.cutline.core.data.Interval;
 import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
@@ -27,6 +29,9 @@ class ValuesTest {
     private final long seed = Long.getLong("seed", System.nanoTime());
     private final Random random = new Random(seed);
 
+    /** The values that took the fast path. The others are written by the plain one itself. */
+    private final Multiset<Type> compared = EnumMultiset.create(Type.class);
+
     @Test
     void theFastTextFormsEqualThePlainOnes() {
         for (long edge : new long[] {Long.MIN_VALUE, Long.MAX_VALUE, 0, 9, 10, -10, 999_999_999_999_999_999L}) {
@@ -45,6 +50,10 @@ class ValuesTest {
             long micros = random.nextLong(-70_000_000_000_000_000L, 260_000_000_000_000_000L) / unit * unit;
             assertSameText(random.nextBoolean() ? Type.TIMESTAMP : Type.TIMESTAMPTZ, micros);
         }
+        assertThat(compared.elementSet())
+                .containsOnly(Type.BIGINT, Type.BOOLEAN, Type.DOUBLE, Type.DATE, Type.TIMESTAMP, Type.TIMESTAMPTZ)
+                .allSatisfy(
+                        type -> assertThat(compared.count(type)).as("%s", type).isGreaterThan(1_000));
     }
 
     @Test
@@ -120,6 +129,7 @@ class ValuesTest {
         if (cells.others() != null) {
             return;
         }
+        compared.add(type);
         assertThat(new String(cells.bytes(), 0, cells.starts()[1], StandardCharsets.UTF_8))
                 .as("seed %d", seed)
                 .isEqualTo(TextFormat.format(type, value, zone));

@@ -415,6 +415,12 @@ class DataFileTest {
                 .contains(settled);
     }
 
+    /** Bug 130. It has the very form of a header above a row. */
+    @Test
+    void expectedToFailAFirstRowWithAWordAmongNumbersIsAskedAbout() throws IOException {
+        assertThat(read("Ada,Rome,soon\nBo,Oslo,5\n", "")).contains("{'Ada':'Bo','Rome':'Oslo','soon':5}");
+    }
+
     @Test
     void theTotalOfAnOnlyRowIsNoticed() {
         assertThatIOException()

@@ -80,15 +80,18 @@ class RegexMemoryTest {
                 "(a{1000}[]-a-[:alpha:](]){1000}",
                 "(a{1000}[\\d-[:alpha:](]){1000}",
                 "(a{1000}[-[:alpha:](]){1000}",
-                "[!-\\s(a{1000}){1000}]",
-                "[!-\\S(a{1000}){1000}]",
                 "(a{1000}[\\S(]){1000}",
-                "(a{1000}[!-[:cntrl:](]){1000}",
                 "[a-](a{1000}){1000}]",
                 "[]-](a{1000}){1000}]"
             })
     void noClassHidesARepetition(String pattern) {
-        assertThatThrownBy(() -> countMatches(pattern)).hasMessageFindingMatch("too large|not valid");
+        assertThatThrownBy(() -> countMatches(pattern)).hasMessageContaining("too large");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"[!-\\s(a{1000}){1000}]", "[!-\\S(a{1000}){1000}]", "(a{1000}[!-[:cntrl:](]){1000}"})
+    void aRangeThatEndsInAClassIsNotValid(String pattern) {
+        assertThatThrownBy(() -> countMatches(pattern)).hasMessageContaining("not valid");
     }
 
     private int countMatches(String... patterns) {

@@ -2,7 +2,7 @@
 
 To the node that is a new request, so this script simply sends it. `adopt` must take every document back. With `uuid` the request names its index, and
 must delete nothing. With `earlier` the last release sets the replicas aside, and so leaves no definition beside them,
-and no mark that they were serving. Those take `--accept-data-loss` (bug 370).
+and no mark that they were serving. Those take `--accept-data-loss` (bug 370). With `unnoticed` nobody runs `adopt`, which shows the loss itself.
 """
 
 import sys
@@ -32,7 +32,7 @@ with Cluster(1, "500m") as c:
         c.start(0)
         c.green()
         must("the end of the upgrade", c.call(0, "POST", "/_cluster/_finish_upgrade"))
-    if "uuid" not in sys.argv:
+    if not {"uuid", "unnoticed"} & set(sys.argv):
         for source in sources(c, 0, "t")[-1:]:
             if adopt(c, 0, source, "--as", "t").returncode == 0 and "earlier" in sys.argv:
                 end("BUG: adopt vouched for replicas that have no mark of having served to the end", 1)
