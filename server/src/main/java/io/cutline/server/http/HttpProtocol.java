@@ -31,6 +31,9 @@ import org.slf4j.LoggerFactory;
 
 /** Answers a connection's requests one after another, which keeps pipelined replies in order. */
 public final class HttpProtocol implements Protocol {
+    /** A socket takes such a reply without a wait, so it is not kept. Health and metrics are thus not refused in a flood. */
+    private static final long UNCHARGED_REPLY_BYTES = 1 << 20;
+
     private static final Logger LOG = LoggerFactory.getLogger(HttpProtocol.class);
     private static final Caller STRANGER = new Caller("", () -> Rights.NONE);
 
@@ -144,6 +147,10 @@ public final class HttpProtocol implements Protocol {
             Reply reply = route.audited()
                     ? Trail.change(route.endpoint(), request)
                     : route.endpoint().answer(request);
+            // Only a read may be refused once it has run. What the others answer is small, or was charged beforehand.
+            if (route.method().equals("GET") && reply.builtBytes() > UNCHARGED_REPLY_BYTES) {
+                memory.growAtMost(reply.builtBytes());
+            }
             response.send(reply, pretty, HttpUtil.isKeepAlive(head) && body.isSkippable());
         } catch (ClientGone gone) {
             throw gone;

@@ -14,16 +14,29 @@ public sealed interface Reply {
         void write(JsonGenerator json) throws IOException;
     }
 
-    record Streamed(int status, Writer body) implements Reply {}
+    /** About what was built for it and is not yet charged. It is kept until the client has read the last byte. */
+    long builtBytes();
+
+    record Streamed(int status, Writer body, long builtBytes) implements Reply {
+        public Streamed(int status, Writer body) {
+            this(status, body, 0);
+        }
+    }
 
     record Text(String contentType, String body, Map<String, String> headers) implements Reply {
         public Text(String contentType, String body) {
             this(contentType, body, Map.of());
         }
+
+        /** The text, and its encoding. */
+        @Override
+        public long builtBytes() {
+            return 2L * body.length();
+        }
     }
 
     static Streamed of(int status, JsonNode body) {
-        return new Streamed(status, json -> json.writeTree(body));
+        return new Streamed(status, json -> json.writeTree(body), TreeSize.of(body));
     }
 
     static Reply acknowledged() {

@@ -63,7 +63,7 @@ final class Response extends OutputStream {
                     headers.forEach(head.headers()::set);
                     write(text.getBytes(StandardCharsets.UTF_8));
                 }
-                case Reply.Streamed(int status, Reply.Writer body) -> {
+                case Reply.Streamed(int status, Reply.Writer body, long _) -> {
                     head = head(status, "application/json; charset=UTF-8", keepAlive);
                     writeJson(body, pretty);
                 }

@@ -1,5 +1,7 @@
 package io.cutline.server.http;
 
+import com.fasterxml.jackson.databind.JsonNode;
+
 /** About what a body of JSON will take as a tree, found before it is parsed. Two bytes of it can take a hundred. */
 public final class TreeSize {
     private static final int BYTES_PER_OBJECT = 160;
@@ -16,6 +18,21 @@ public final class TreeSize {
 
     public static long of(byte[] json) {
         return of(json, 0);
+    }
+
+    /** Of a tree that has been built. */
+    static long of(JsonNode tree) {
+        if (tree.isValueNode()) {
+            return (long) BYTES_PER_STRING
+                    + (tree.isTextual() ? tree.textValue().length() : 0);
+        }
+        long own = tree.isObject()
+                ? BYTES_PER_OBJECT + (long) BYTES_PER_MEMBER * tree.size()
+                : BYTES_PER_ARRAY + (long) BYTES_PER_ITEM * tree.size();
+        for (JsonNode inner : tree) {
+            own += of(inner);
+        }
+        return own;
     }
 
     /** With the buffers for its longest string. */

@@ -62,6 +62,9 @@ public final class DocumentEndpoints {
     private static final int MAX_GETS = 10_000;
     private static final int TOMBSTONES_IN_A_PAGE = 2_000;
 
+    /** An id of 512 bytes, whose characters may take two each, and its objects. */
+    private static final long MOST_BYTES_OF_A_TOMBSTONE = 1_150;
+
     /** Each may hold a document that nothing has been charged for yet. */
     private static final int GETS_AT_ONCE = 16;
 
@@ -157,6 +160,7 @@ public final class DocumentEndpoints {
             throw ErrorCode.BAD_REQUEST.error("[", index.name(), "] has no shard ", shard);
         }
         long from = Conditions.count("from_seq_no", request.param("from_seq_no").orElse("0"));
+        request.memory().growAtMost(TOMBSTONES_IN_A_PAGE * MOST_BYTES_OF_A_TOMBSTONE);
         Documents.TombstonePage page = documents
                 .rerouting()
                 // It waits at a seal, but goes to no other index, whose shards would be others.

@@ -35,6 +35,8 @@ import java.util.function.Predicate;
 
 /** Creating, reading and deleting indices and changing their mappings and settings. */
 public final class IndexEndpoints {
+    private static final long TREE_BYTES_PER_FIELD = 400;
+
     private final MetadataView catalog;
     private final Documents documents;
     private final Admin admin;
@@ -119,25 +121,39 @@ public final class IndexEndpoints {
     }
 
     private Reply describe(Request request, String... parts) {
-        ObjectNode json = Json.object();
-        allNamed(request, Right.READ).forEach(index -> json.set(index.name(), description(index, parts)));
-        return Reply.of(200, json);
+        return descriptions(request, allNamed(request, Right.READ), parts);
     }
 
     private Reply describeAll(Request request, String part) {
-        ObjectNode json = Json.object();
-        catalog.sync().join().shown().indices().values().stream()
+        List<IndexInfo> readable = catalog.sync().join().shown().indices().values().stream()
                 .filter(index -> index.open() && request.caller().may(Right.READ, index.name()))
-                .forEach(index -> json.set(index.name(), description(index, part)));
-        return Reply.of(200, json);
+                .toList();
+        return descriptions(request, readable, part);
     }
 
-    private static ObjectNode description(IndexInfo index, String... parts) {
-        ObjectNode description = Json.object();
-        description.set("aliases", AliasEndpoints.render(index.aliases()));
-        description.set("mappings", MappingJson.render(index.mapping()));
-        description.set("settings", SettingsJson.render(index));
-        return description.retain(parts);
+    /** One index at a time. Equal mappings share their memory in the metadata, but not as trees. */
+    private static Reply descriptions(Request request, List<IndexInfo> indices, String... parts) {
+        if (List.of(parts).contains("mappings")) {
+            indices.forEach(index -> request.memory()
+                    .coverWork(TREE_BYTES_PER_FIELD * index.mapping().fields().size()));
+        }
+        return new Reply.Streamed(200, json -> {
+            json.writeStartObject();
+            for (IndexInfo index : indices) {
+                json.writeObjectFieldStart(index.name());
+                for (String part : parts) {
+                    json.writeFieldName(part);
+                    json.writeTree(
+                            switch (part) {
+                                case "aliases" -> AliasEndpoints.render(index.aliases());
+                                case "mappings" -> MappingJson.render(index.mapping());
+                                default -> SettingsJson.render(index);
+                            });
+                }
+                json.writeEndObject();
+            }
+            json.writeEndObject();
+        });
     }
 
     private Reply delete(Request request) {

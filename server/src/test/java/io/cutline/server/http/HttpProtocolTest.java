@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import io.cutline.core.CutlineException;
 import io.cutline.core.memory.MemoryPool;
 import io.cutline.core.memory.MemoryUse;
@@ -24,6 +25,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -58,6 +60,11 @@ class HttpProtocolTest {
                         json.writeString("x".repeat(1 << 10));
                     }
                 }));
+        router.add("GET", "/listing/{items}", request -> {
+            ArrayNode items = Json.MAPPER.createArrayNode();
+            IntStream.range(0, Integer.parseInt(request.segment("items"))).forEach(items::add);
+            return Reply.of(200, items);
+        });
         new SqlEndpoint(sessions).addTo(router);
         var protocol =
                 new HttpProtocol(router, budget, new SimpleMeterRegistry(), new Authenticator.Open(), AuditLog.OFF);
@@ -89,6 +96,16 @@ class HttpProtocolTest {
                     return false;
                 }
             });
+        }
+    }
+
+    @Test
+    void aLargeListingIsChargedAndASmallOneIsNeverRefused() throws IOException {
+        try (Budget.Share other = budget.newShare()) {
+            other.grow(1 << 20);
+            send("GET /listing/100000 HTTP/1.1\r\n\r\nGET /listing/3 HTTP/1.1\r\n\r\n");
+            assertThat(reply()).startsWith("429");
+            assertThat(reply()).isEqualTo("200 [0,1,2]");
         }
     }
 
