@@ -142,6 +142,9 @@ public interface Session extends AutoCloseable {
     /** Commits what {@link #beginImplicit} began, if that is still open. It throws if the views that were changed cannot be saved. */
     void endImplicit();
 
+    /** Says that the client now waits for its answers. The statements up to here have passed the node's door as one request. */
+    default void endRequest() {}
+
     /** Aborts an open transaction, for a failure that the protocol found by itself. */
     void fail();
 

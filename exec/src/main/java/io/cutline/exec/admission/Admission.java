@@ -2,12 +2,8 @@ package io.cutline.exec.admission;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
-import io.cutline.core.access.Caller;
-import io.cutline.core.access.Limit;
 import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.cpu.QueueDelay;
 import io.cutline.core.cpu.Team;
@@ -17,6 +13,7 @@ import io.cutline.metadata.NodeInfo;
 import io.cutline.metadata.Timings;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -88,8 +85,7 @@ public final class Admission {
 
     private final Cache<Integer, Cost> costs =
             CacheBuilder.newBuilder().maximumSize(SHAPES_KEPT).build();
-    /** The open tickets of each user whose role limits them. */
-    private final Multiset<String> openByUser = HashMultiset.create();
+    private final OpenQueries openQueries;
 
     private long adjustedNanos;
     private boolean ticking;
@@ -101,6 +97,7 @@ public final class Admission {
             String self, int cores, Scheduler clock, Function<Team, QueueDelay> ownDelay, ColdStart coldStart) {
         this.coldStart = coldStart;
         this.self = self;
+        openQueries = new OpenQueries(self);
         this.clock = clock;
         this.ownDelay = ownDelay;
         sizing = new TeamDoor.Sizing(cores, 1, false);
@@ -179,18 +176,10 @@ public final class Admission {
         admitWaiting();
         synchronized (this) {
             TeamDoor door = doorOf(team);
-            door.askedNanos = now();
-            Optional<Cost> known = Optional.ofNullable(costs.getIfPresent(shape));
-            boolean isLong = known.map(cost -> cost.ranNanos() > LONG_NANOS || cost.cpuNanos() > LONG_CPU_NANOS)
-                    .orElse(!door.longLane.hasRoom() && door.longLane.running.size() >= MANY_LONG_QUERIES);
-            Lane lane = isLong ? door.longLane : door.shortLane;
-            Ticket ticket =
-                    new Ticket(this, door.team, shape, known.orElse(UNKNOWN).cpuNanos(), now());
-            ticket.outlastingNanos = known.orElse(UNKNOWN).outlastingNanos();
+            Ticket ticket = newTicket(door, shape);
+            Lane lane = door.laneFor(ticket);
             usualLoad.noteArrival(shape, CpuScheduler.isUpkeep(), now());
-            if ((lane.waiting() == 0 && lane.hasRoom()) || lane.lendPlace(ticket, now())) {
-                run(ticket, lane);
-                ticket.letRun();
+            if (runsAtOnce(ticket, lane)) {
                 return ticket;
             }
             Lane.Queue queue = lane.queueFor(ticket);
@@ -215,45 +204,68 @@ public final class Admission {
         throw refusal("could not begin", maxWait);
     }
 
-    /** As above, but it also refuses a caller who has as many tickets open here as a role allows, whatever their state. */
-    public Ticket enter(Team team, int shape, Duration maxWait, Caller caller) {
-        Optional<Limit> limit = caller.limit(Limit.Resource.CONCURRENT_QUERIES);
-        if (limit.isEmpty()) {
-            return enter(team, shape, maxWait);
+    private Ticket newTicket(TeamDoor door, int shape) {
+        door.askedNanos = now();
+        Optional<Cost> known = Optional.ofNullable(costs.getIfPresent(shape));
+        Ticket ticket = new Ticket(this, door.team, shape, known.orElse(UNKNOWN).cpuNanos(), now());
+        ticket.outlastingNanos = known.orElse(UNKNOWN).outlastingNanos();
+        ticket.isLong = known.map(Admission::isLong)
+                .orElse(!door.longLane.hasRoom() && door.longLane.running.size() >= MANY_LONG_QUERIES);
+        return ticket;
+    }
+
+    private static boolean isLong(Cost cost) {
+        return cost.ranNanos() > LONG_NANOS || cost.cpuNanos() > LONG_CPU_NANOS;
+    }
+
+    private Cost costOf(int shape) {
+        return costs.asMap().getOrDefault(shape, UNKNOWN);
+    }
+
+    private boolean runsAtOnce(Ticket ticket, Lane lane) {
+        if ((lane.waiting() == 0 && lane.hasRoom()) || lane.lendPlace(ticket, now())) {
+            run(ticket, lane);
+            ticket.letRun();
+            return true;
         }
-        if (!count(caller.name(), limit.get().value())) {
-            throw ErrorCode.OVER_ROLE_LIMIT.error(
-                    "user [",
-                    caller.name(),
-                    "] already has as many queries open on node [",
-                    self,
-                    "] as ",
-                    limit.get().describe(),
-                    " allows");
-        }
-        try {
-            Ticket ticket = enter(team, shape, maxWait);
-            ticket.countedFor = caller.name();
-            return ticket;
-        } catch (RuntimeException e) {
-            uncount(caller.name());
-            throw e;
+        return false;
+    }
+
+    /** The shape by which a request of several queries should enter. */
+    public int heaviestOf(List<Integer> shapes) {
+        return shapes.stream()
+                .max(Comparator.comparing((Integer shape) -> costOf(shape).cpuNanos() > LONG_CPU_NANOS)
+                        .thenComparing(shape -> isLong(costOf(shape)))
+                        .thenComparingLong(shape -> costOf(shape).cpuNanos()))
+                .orElseThrow();
+    }
+
+    /** Whether a request that came in by this ticket may {@link #follow} with that shape. It goes by CPU, which no queue inflates. */
+    public synchronized boolean covers(Ticket first, int shape) {
+        return first.isLong || first.shape == shape || costOf(shape).cpuNanos() <= LONG_CPU_NANOS;
+    }
+
+    /** The next query of a request that has been admitted, and has no other under way. It begins at once, in that request's lane. */
+    public synchronized Ticket follow(Ticket first, int shape) {
+        TeamDoor door = doorOf(first.team());
+        Ticket ticket = newTicket(door, shape);
+        ticket.isLong = first.isLong;
+        run(ticket, door.laneFor(ticket));
+        ticket.letRun();
+        return ticket;
+    }
+
+    /** A further query of such a request, beside its others. Empty unless there is room that nobody waits for. */
+    public Optional<Ticket> takeFreePlace(Team team, int shape) {
+        admitWaiting();
+        synchronized (this) {
+            TeamDoor door = doorOf(team);
+            return Optional.of(newTicket(door, shape)).filter(ticket -> runsAtOnce(ticket, door.laneFor(ticket)));
         }
     }
 
-    /** Counts an answer among the caller's open queries until the result is run, which must be done once. It is never refused. */
-    public Runnable countAnswer(Caller caller) {
-        boolean counted =
-                caller.limit(Limit.Resource.CONCURRENT_QUERIES).isPresent() && count(caller.name(), Long.MAX_VALUE);
-        return counted ? () -> uncount(caller.name()) : () -> {};
-    }
-
-    private synchronized boolean count(String user, long most) {
-        return openByUser.count(user) < most && openByUser.add(user);
-    }
-
-    private synchronized void uncount(String user) {
-        openByUser.remove(user);
+    public OpenQueries openQueries() {
+        return openQueries;
     }
 
     private static CutlineException refusal(String what, Duration maxWait) {
@@ -271,7 +283,7 @@ public final class Admission {
 
     private boolean waitsOutAFault(Ticket ticket, Duration maxWait) {
         // Its shape may have been new when it came.
-        boolean isLong = costs.asMap().getOrDefault(ticket.shape, UNKNOWN).cpuNanos() > LONG_CPU_NANOS;
+        boolean isLong = costOf(ticket.shape).cpuNanos() > LONG_CPU_NANOS;
         return mayBeExcused(maxWait) && usualLoad.excuses(ticket.shape, isLong, now());
     }
 
@@ -318,8 +330,8 @@ public final class Admission {
 
     synchronized void resume(Ticket ticket) {
         if (ticket.state instanceof State.Idle) {
-            TeamDoor door = doorOf(ticket.team());
-            run(ticket, ticket.ranNanos > LONG_NANOS ? door.longLane : door.shortLane);
+            ticket.isLong |= ticket.ranNanos > LONG_NANOS;
+            run(ticket, doorOf(ticket.team()).laneFor(ticket));
         }
     }
 
@@ -327,10 +339,6 @@ public final class Admission {
         synchronized (this) {
             boolean began = ticket.state instanceof State.Running || ticket.state instanceof State.Idle;
             leave(ticket, new State.Closed());
-            if (ticket.countedFor != null) {
-                uncount(ticket.countedFor);
-                ticket.countedFor = null;
-            }
             if (began) {
                 coldStart.noteEnd(ticket, now());
                 costs.asMap().merge(ticket.shape, Cost.measured(ticket.ranNanos, ticket.cpuNanos), Cost::towards);
@@ -441,6 +449,7 @@ public final class Admission {
                     leave(ticket, new State.Idle());
                 } else if (lane == door.shortLane && ticket.ranNanos + nowNanos - ticket.sinceNanos > LONG_NANOS) {
                     leave(ticket, new State.Idle());
+                    ticket.isLong = true;
                     run(ticket, door.longLane);
                     door.longLane.window.adopt();
                     // Those that follow should not have to wait for its end. It is taken to be half way.

@@ -23,6 +23,9 @@ final class Lane {
     private static final double LONG_WAIT_NANOS = 2e9;
     private static final int VERY_LONG = 256;
 
+    /** Well below the time after which a query counts as long. */
+    private static final double PLANNER_DELAY_NANOS = 5e7;
+
     /** So many overdue queries may run beyond the window. More would only fill the memory. */
     private static final int ROOM_FOR_OVERDUE = 32;
 
@@ -91,7 +94,17 @@ final class Lane {
      */
     void adjust(double load, int least, long nowNanos, long elapsedNanos) {
         long waitedNanos = Math.max(ordinary.longestWait(nowNanos), light.longestWait(nowNanos));
-        window.adjust(load / (1 + Math.min(1, waitedNanos / LONG_WAIT_NANOS)), least, running.size(), elapsedNanos);
+        double ofWorkers = load / (1 + Math.min(1, waitedNanos / LONG_WAIT_NANOS));
+        window.adjust(Math.max(ofWorkers, loadOfPlanners(nowNanos)), least, running.size(), elapsedNanos);
+    }
+
+    /** The planners may have a queue while the workers have none. */
+    private double loadOfPlanners(long nowNanos) {
+        long longestNanos = 0;
+        for (Ticket ticket : running) {
+            longestNanos = Math.max(longestNanos, ticket.waitForPlanner(nowNanos));
+        }
+        return longestNanos / PLANNER_DELAY_NANOS;
     }
 
     boolean hasRoom() {

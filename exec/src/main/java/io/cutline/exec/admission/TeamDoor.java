@@ -80,6 +80,10 @@ final class TeamDoor {
         shortLane.window.setCaution(sizing.sparing ? LONG_CAUTION : Duration.ZERO);
     }
 
+    Lane laneFor(Ticket ticket) {
+        return ticket.isLong ? longLane : shortLane;
+    }
+
     int running() {
         return shortLane.running.size() + longLane.running.size();
     }

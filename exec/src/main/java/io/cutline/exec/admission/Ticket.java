@@ -20,8 +20,9 @@ public final class Ticket implements AutoCloseable {
     }
 
     private static final long READING = Long.MIN_VALUE;
+    private static final long NOT_QUEUED = Long.MIN_VALUE;
 
-    final int shape;
+    volatile int shape;
     /** Of CPU. */
     final long expectedNanos;
 
@@ -50,12 +51,13 @@ public final class Ticket implements AutoCloseable {
     /** Whether it has begun, and waited too long for its turn. */
     boolean overdue;
 
-    /** The user against whose limit it counts, or null. */
-    volatile String countedFor;
+    /** Whether it belongs in its team's lane for long queries. */
+    boolean isLong;
 
     volatile long cpuNanos;
     volatile LongSupplier usedSoFarNanos = () -> 0;
     private volatile long pausedNanos = READING;
+    private volatile long queuedForPlannerNanos = NOT_QUEUED;
 
     Ticket(Admission admission, Team team, int shape, long expectedNanos, long nowNanos) {
         this.team = team;
@@ -79,6 +81,25 @@ public final class Ticket implements AutoCloseable {
     /** Whose share its work counts against. */
     public Team team() {
         return team;
+    }
+
+    public int shape() {
+        return shape;
+    }
+
+    /** Names the query that takes this place, and whose cost it will tell. A request may have entered by another. */
+    public void assignTo(int queryShape) {
+        shape = queryShape;
+    }
+
+    /** From any thread. Says whether its statement is in the planners' queue. */
+    public void setWaitsForPlanner(boolean waits) {
+        queuedForPlannerNanos = waits ? admission.now() : NOT_QUEUED;
+    }
+
+    long waitForPlanner(long nowNanos) {
+        long since = queuedForPlannerNanos;
+        return since == NOT_QUEUED ? 0 : nowNanos - since;
     }
 
     void letRun() {
@@ -112,6 +133,11 @@ public final class Ticket implements AutoCloseable {
     long pausedFor(long nowNanos) {
         long since = pausedNanos;
         return since == READING ? 0 : nowNanos - since;
+    }
+
+    /** Closes a ticket under which no query has run, so that nothing is learnt of its shape's cost. */
+    public void withdraw() {
+        admission.leavePlace(this);
     }
 
     /** Doing so again does nothing. */

@@ -112,6 +112,15 @@ class AdmissionTest {
     }
 
     @Test
+    void aQueueForThePlannersNarrowsTheWindowThoughTheWorkersHaveNone() {
+        List<Ticket> tickets = enter(500, Duration.ZERO);
+        tickets.forEach(ticket -> ticket.admitted().thenRun(() -> ticket.setWaitsForPlanner(true)));
+        sim.run(Duration.ofSeconds(1));
+        assertThat(begun(tickets)).isLessThan(250);
+        assertThat(admission.longWindow()).isOne();
+    }
+
+    @Test
     void queriesThatNeverEndHoldUpNoOthers() {
         List<Ticket> tickets = enter(500, Duration.ZERO);
         sim.run(Duration.ofSeconds(1));

@@ -145,6 +145,7 @@ final class PgConnection {
             case 'E' -> execute(described(message.string()), message.int32());
             case 'C' -> close(message.character(), message.lastString());
             case 'H' -> {
+                session.endRequest();
                 out.flush();
                 state = State.READY;
             }
@@ -395,6 +396,7 @@ final class PgConnection {
     }
 
     private void ready() {
+        session.endRequest();
         closePortals(session.status() == Session.Status.IDLE);
         if (session.status() == Session.Status.IDLE) {
             try {

@@ -33,6 +33,7 @@ final class CancellationToken implements AutoCloseable {
 
     private Consumer<Optional<CutlineException>> closed = _ -> {};
     private Optional<Ticket> ticket = Optional.empty();
+    private Optional<Supplier<Ticket>> door = Optional.empty();
 
     private final AtomicLong rows = new AtomicLong();
     private final AtomicLong waitNanos = new AtomicLong();
@@ -99,10 +100,19 @@ final class CancellationToken implements AutoCloseable {
         }
     }
 
-    /** Waits until the statement may begin. The ticket is closed with this. */
-    void awaitAdmission(Ticket given) {
+    /** The ticket is closed with this. */
+    void hold(Ticket given) {
         ticket = Optional.of(given);
-        awaitQueue(given.admitted());
+    }
+
+    /** For a statement that is only being prepared: how it gets through the door, should it need a planner. */
+    void admitToPlanBy(Supplier<Ticket> admit) {
+        door = Optional.of(admit);
+    }
+
+    /** Waits until the statement may be planned, and gives its place if it has one. */
+    Optional<Ticket> awaitPlaceToPlan() {
+        return ticket.or(() -> door.map(Supplier::get));
     }
 
     /** Waits until a statement that has begun may use the workers. */
@@ -115,7 +125,8 @@ final class CancellationToken implements AutoCloseable {
         return ticket.map(Ticket::team);
     }
 
-    private void awaitQueue(CompletableFuture<?> place) {
+    /** As {@link #await}, but the time counts as spent at the door. */
+    void awaitQueue(CompletableFuture<?> place) {
         long since = scheduler.nanoTime();
         try {
             await(place);

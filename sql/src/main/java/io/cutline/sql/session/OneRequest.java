@@ -2,6 +2,7 @@ package io.cutline.sql.session;
 
 import io.cutline.core.CutlineException;
 import io.cutline.exec.IdleHolder;
+import io.cutline.exec.admission.OpenQueries;
 import io.cutline.sql.Session;
 import java.time.Duration;
 import java.util.Optional;
@@ -14,7 +15,7 @@ final class OneRequest implements Session.RequestLimits, IdleHolder, AutoCloseab
     private final SqlService.Host host;
     private final SessionMemory memory;
     private final TimeLimit time;
-    private Runnable uncount = () -> {};
+    private OpenQueries.Counted answer = () -> {};
     private volatile boolean evicted;
 
     /** How old the request was when its answer was first seen to be late. */
@@ -38,7 +39,7 @@ final class OneRequest implements Session.RequestLimits, IdleHolder, AutoCloseab
 
     @Override
     public void beginAnswer() {
-        uncount = host.engine().admission().countAnswer(host.caller());
+        answer = host.engine().admission().openQueries().countAnswer(host.caller());
     }
 
     @Override
@@ -75,7 +76,6 @@ final class OneRequest implements Session.RequestLimits, IdleHolder, AutoCloseab
 
     @Override
     public void close() {
-        uncount.run();
-        uncount = () -> {};
+        answer.close();
     }
 }

@@ -1,12 +1,12 @@
 package io.cutline.sql.session;
 
-import io.cutline.core.ErrorCode;
 import io.cutline.core.cpu.Effort;
+import io.cutline.exec.admission.Ticket;
 import java.time.Duration;
 import java.util.Optional;
-import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -16,9 +16,10 @@ import java.util.function.Supplier;
  *
  * <p>Each statement first has a short turn. One that needs more starts over on threads that are kept for such, so that it holds
  * up only its like. They do not take turns in the middle of their work, since each would keep its memory meanwhile.
+ *
+ * <p>A query passes the node's door first. That bounds the queues here, since it narrows while they are long.
  */
 final class Planners {
-    private static final int MAX_WAITING = 2_000;
     private static final long STACK_BYTES = 64L << 20;
     private static final long SHORT_TURN_NANOS = Duration.ofMillis(200).toNanos();
 
@@ -34,9 +35,24 @@ final class Planners {
 
     /** The work ends when its statement is cancelled. It may be begun twice. */
     <T> T run(Supplier<T> planning, CancellationToken watch) {
-        return watch.await(CompletableFuture.supplyAsync(() -> inShortTurn(planning, watch), quick))
-                .orElseGet(() ->
-                        watch.await(CompletableFuture.supplyAsync(() -> Effort.under(watch::check, planning), slow)));
+        Optional<Ticket> place = watch.awaitPlaceToPlan();
+        return await(quick, () -> inShortTurn(planning, watch), place, watch)
+                .orElseGet(() -> await(slow, () -> Effort.under(watch::check, planning), place, watch));
+    }
+
+    private static <T> T await(Executor pool, Supplier<T> work, Optional<Ticket> place, CancellationToken watch) {
+        Runnable leaveQueue = () -> place.ifPresent(ticket -> ticket.setWaitsForPlanner(false));
+        place.ifPresent(ticket -> ticket.setWaitsForPlanner(true));
+        try {
+            return watch.await(CompletableFuture.supplyAsync(
+                    () -> {
+                        leaveQueue.run();
+                        return work.get();
+                    },
+                    pool));
+        } finally {
+            leaveQueue.run();
+        }
     }
 
     private static <T> Optional<T> inShortTurn(Supplier<T> planning, CancellationToken watch) {
@@ -61,16 +77,12 @@ final class Planners {
                 threads,
                 1,
                 TimeUnit.MINUTES,
-                new ArrayBlockingQueue<>(MAX_WAITING),
+                new LinkedBlockingQueue<>(),
                 Thread.ofPlatform()
                         .name(name, 0)
                         .daemon()
                         .stackSize(STACK_BYTES)
-                        .factory(),
-                (_, _) -> {
-                    throw ErrorCode.OVERLOADED.error(
-                            "more than ", MAX_WAITING, " statements are waiting to be planned");
-                });
+                        .factory());
         pool.allowCoreThreadTimeOut(true);
         return pool;
     }

@@ -24,7 +24,7 @@ final class PreparedQuery implements Prepared {
     private static final long NO_TRANSACTION = -1;
 
     /** Time for a round trip, since a client may wait for the answer to its Parse. */
-    private static final Duration AT_ONCE = Duration.ofSeconds(1);
+    static final Duration AT_ONCE = Duration.ofSeconds(1);
 
     /**
      * What this run makes of fields that were added after it was planned. PostgreSQL's locks would have kept them out

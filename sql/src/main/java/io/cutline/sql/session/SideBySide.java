@@ -1,19 +1,23 @@
 package io.cutline.sql.session;
 
 import io.cutline.core.CutlineException;
+import io.cutline.exec.admission.Ticket;
 import io.cutline.sql.Result;
 import io.cutline.sql.Session;
+import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
  * The results of several queries, in their order. While one is read, the next few run as far as their first rows, each on a thread
- * and in a session of its own.
+ * and in a session of its own. Where the node's door has no room to spare, they run one after another.
  */
 final class SideBySide implements Iterator<Result>, AutoCloseable {
     /** @param session is handed from the query's thread to the reader's along with the result */
@@ -25,22 +29,25 @@ final class SideBySide implements Iterator<Result>, AutoCloseable {
         }
     }
 
-    private final Iterator<Session.Call> unstarted;
-    private final Supplier<SqlSession> sessions;
+    private final Queue<Session.Call> unstarted;
+    private final Entrance entrance;
+    private final Function<Ticket, SqlSession> sessions;
     private final long mostAtOnce;
     private final Queue<Running> running = new ConcurrentLinkedQueue<>();
     private boolean firstWasTaken;
     private volatile boolean cancelled;
 
-    SideBySide(List<Session.Call> calls, Supplier<SqlSession> sessions, long mostAtOnce) {
-        this.unstarted = calls.iterator();
+    /** @param entrance has admitted them all */
+    SideBySide(List<Session.Call> calls, Entrance entrance, Function<Ticket, SqlSession> sessions, long mostAtOnce) {
+        this.unstarted = new ArrayDeque<>(calls);
+        this.entrance = entrance;
         this.sessions = sessions;
         this.mostAtOnce = mostAtOnce;
     }
 
     @Override
     public boolean hasNext() {
-        return unstarted.hasNext() || running.size() > (firstWasTaken ? 1 : 0);
+        return !unstarted.isEmpty() || running.size() > (firstWasTaken ? 1 : 0);
     }
 
     @Override
@@ -49,8 +56,13 @@ final class SideBySide implements Iterator<Result>, AutoCloseable {
             running.remove().end();
         }
         firstWasTaken = true;
-        while (running.size() < mostAtOnce && unstarted.hasNext()) {
-            start(unstarted.next());
+        while (running.size() < mostAtOnce && !unstarted.isEmpty()) {
+            PreparedQuery query = (PreparedQuery) unstarted.element().statement();
+            Optional<Ticket> place = entrance.placeAmongOthers(query.tokens(), running.isEmpty());
+            if (place.isEmpty()) {
+                break;
+            }
+            start(unstarted.remove(), sessions.apply(place.get()));
         }
         try {
             return running.element().result().join();
@@ -59,8 +71,7 @@ final class SideBySide implements Iterator<Result>, AutoCloseable {
         }
     }
 
-    private void start(Session.Call call) {
-        SqlSession session = sessions.get();
+    private void start(Session.Call call, SqlSession session) {
         Supplier<Result> upToFirstRows = () -> {
             Result result = session.execute(call.statement(), call.values());
             result.next().ifPresent(result::unread);

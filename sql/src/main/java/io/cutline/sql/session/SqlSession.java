@@ -12,6 +12,7 @@ import io.cutline.core.data.ObjectVector;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.value.Zone;
 import io.cutline.core.settings.NodeSetting;
+import io.cutline.exec.admission.Ticket;
 import io.cutline.plan.algebra.Lists;
 import io.cutline.sql.Accounts;
 import io.cutline.sql.CopyResult;
@@ -53,6 +54,7 @@ final class SqlSession implements Session {
     private final Settings settings;
     private final Transaction transaction;
     private final Queries queries;
+    private final Entrance entrance;
     private final SessionMemory memory;
     private final Map<String, Prepared> named = new HashMap<>();
 
@@ -71,6 +73,7 @@ final class SqlSession implements Session {
         this.settings = settings;
         this.transaction = new Transaction(host, settings, viewStore, this::chargeSettings);
         this.queries = new Queries(host, settings, transaction);
+        this.entrance = new Entrance(host, settings);
         this.memory = new SessionMemory(
                 host.engine(),
                 NodeSetting.SESSION_MEMORY.value(),
@@ -80,6 +83,7 @@ final class SqlSession implements Session {
 
     @Override
     public Iterator<Result> run(String text) {
+        entrance.endRequest();
         List<StatementText> statements = guarded(() -> {
             List<StatementText> all = memory.read(text);
             if (all.size() > 1) {
@@ -185,6 +189,7 @@ final class SqlSession implements Session {
         try (CancellationToken watch = queries.watch()) {
             try {
                 watch.await(host.caller().catchUp().get());
+                watch.admitToPlanBy(() -> entrance.admit(List.of(text.tokens()), watch));
                 PreparedQuery query = watch.compute(() -> plan(text, declared, described, watch));
                 query.wasPrepared(beganNanos, host.scheduler().nanoTime());
                 return query;
@@ -192,6 +197,21 @@ final class SqlSession implements Session {
                 // It will never run, so this is where it goes on record.
                 list(text.tokens(), watch);
                 failed(text.tokens(), watch, e);
+                throw e;
+            } finally {
+                entrance.pause();
+            }
+        }
+    }
+
+    /** For queries that something else must be done for before they start. */
+    private void admit(List<PreparedQuery> all) {
+        try (CancellationToken watch = queries.watch()) {
+            try {
+                entrance.admit(Lists.map(all, PreparedQuery::tokens), watch);
+            } catch (RuntimeException e) {
+                list(all.getFirst().tokens(), watch);
+                failed(all.getFirst().tokens(), watch, e);
                 throw e;
             }
         }
@@ -284,6 +304,8 @@ final class SqlSession implements Session {
         Optional<String> cutKey = call.text().cutKey().or(query::cutKey);
         StatementText select =
                 call.text().query(call.argumentsAs(query.parameterTypes())).orKey(cutKey);
+        transaction.requireNotFailed();
+        admit(List.of(query));
         List<Object> values;
         try (Result arguments = execute(prepareQuery(select, List.of()), List.of())) {
             values = Lists.map(arguments.next().orElseThrow().columns(), column -> column.get(0));
@@ -313,24 +335,27 @@ final class SqlSession implements Session {
                 throw ErrorCode.UNSUPPORTED.error(
                         "only queries can run together, and statement ", calls.indexOf(call) + 1, " is none");
             });
+            transaction.requireNotFailed();
+            together.ifPresent(SideBySide::close);
+            admit(all);
             if (together.isEmpty()) {
                 transaction.begin();
                 transaction.assign(new Statement.Assign(Setting.TRANSACTION_ISOLATION.key, "repeatable read", true));
                 queries.holdCutFor(all);
             }
-            transaction.requireNotFailed();
-            together.ifPresent(SideBySide::close);
             long byRole = host.caller()
                     .limit(Limit.Resource.CONCURRENT_QUERIES)
                     .map(Limit::value)
                     .orElse(Long.MAX_VALUE);
-            together = Optional.of(new SideBySide(calls, this::sibling, Math.clamp(byRole, 1, MOST_SIDE_BY_SIDE)));
+            together = Optional.of(
+                    new SideBySide(calls, entrance, this::sibling, Math.clamp(byRole, 1, MOST_SIDE_BY_SIDE)));
             return together.get();
         });
     }
 
-    private SqlSession sibling() {
+    private SqlSession sibling(Ticket place) {
         SqlSession sibling = new SqlSession(host, settings.copy(), accounts, viewStore);
+        sibling.entrance.runIn(place);
         sibling.transaction.join(transaction);
         request.ifPresent(sibling.queries::servePartOf);
         return sibling;
@@ -347,13 +372,7 @@ final class SqlSession implements Session {
         CancellationToken watch = queries.watch(spent.plus(catchUp(spent)));
         list(tokens, watch);
         try {
-            watch.awaitAdmission(host.engine()
-                    .admission()
-                    .enter(
-                            host.caller().team(settings.get(Setting.APPLICATION_NAME)),
-                            Shape.hash(tokens) + (host.aliases().isAtNamedCut() ? 1 : 0),
-                            settings.duration(Setting.MAX_QUEUE_WAIT),
-                            host.caller()));
+            entrance.admitToRun(tokens, watch);
             return watch.forClient(() -> query.apply(watch));
         } catch (RuntimeException e) {
             failed(tokens, watch, e);
@@ -637,7 +656,13 @@ final class SqlSession implements Session {
     }
 
     @Override
+    public void endRequest() {
+        entrance.endRequest();
+    }
+
+    @Override
     public void fail() {
+        entrance.pause();
         memory.releaseText();
         transaction.fail();
         releaseOldSettings();
@@ -654,6 +679,7 @@ final class SqlSession implements Session {
         disconnect.run();
         together.ifPresent(SideBySide::close);
         queries.closeAll();
+        entrance.close();
         request.ifPresent(OneRequest::close);
         memory.close();
         transaction.end(false);
