@@ -1,5 +1,6 @@
 package io.cutline.ingest;
 
+import io.cutline.cluster.write.ComingBulk;
 import io.cutline.cluster.write.Documents;
 import io.cutline.cluster.write.Portion;
 import io.cutline.core.CutlineException;
@@ -9,12 +10,12 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Asks for room in each index that one bulk writes to.
+ * Asks for room in each index that one bulk writes to, and holds it until the bulk is sent or this is closed.
  *
  * <p>An index that has none refuses its own items. If hardly anything else is left, the rest may be refused with them, which
  * spares a flood its parsing.
  */
-public final class BulkRoom {
+public final class BulkRoom implements AutoCloseable {
     /** This little is taken beside a flood of bulks, like a single write: refusing it would cost nearly as much. */
     private static final int LIGHT_BYTES = 1 << 10;
 
@@ -25,6 +26,7 @@ public final class BulkRoom {
     private final Map<String, Integer> bytesByIndex = new HashMap<>();
     private final Map<String, Integer> writesByIndex = new HashMap<>();
     private final Map<String, CutlineException> refusals = new HashMap<>();
+    private final Map<String, ComingBulk> held = new HashMap<>();
 
     /** The index behind each name that the bulk uses. */
     private final Map<String, String> indexByName = new HashMap<>();
@@ -48,9 +50,31 @@ public final class BulkRoom {
         allWrites++;
     }
 
-    /** Once all items are counted. Completes when the bulk may go on to {@link #ask}. */
+    /** Forgets a rough count, before the exact one. Room that was found is kept, and the other indices are asked again. */
+    public void recount() {
+        bytesByIndex.clear();
+        writesByIndex.clear();
+        indexByName.clear();
+        refusals.clear();
+        allBytes = 0;
+        allWrites = 0;
+    }
+
+    /** Once all items are counted. Completes when the bulk may go on to {@link #awaitTurn}. */
     CompletableFuture<Void> turnIn(WriterShares shares, WriteRequest request) {
         return shares.turn(request.team(), allWrites, allBytes, bytesByIndex.keySet(), this::isOfAFlood);
+    }
+
+    /** Just before the bulk is sent, which must be followed by {@link #close}. */
+    void awaitTurn() {
+        ask();
+        Map<String, CompletableFuture<Boolean>> turns = new HashMap<>();
+        held.forEach((index, bulk) -> turns.put(index, bulk.turn()));
+        turns.forEach((index, turn) -> {
+            if (!turn.join()) {
+                refusals.put(index, Documents.tooFast(index));
+            }
+        });
     }
 
     /** Whether most of the bulk is for indices that are refusing bulks. */
@@ -70,8 +94,8 @@ public final class BulkRoom {
         // A bulk may be made of nothing but light parts, for many indices.
         boolean sparesLight = lightBytes <= Math.max(LIGHT_BYTES, allBytes * TRIFLE);
         bytesByIndex.forEach((index, bytes) -> {
-            if (bytes > LIGHT_BYTES || !sparesLight) {
-                askFor(index);
+            if (!held.containsKey(index) && (bytes > LIGHT_BYTES || !sparesLight)) {
+                askFor(index, bytes);
             }
         });
         double refusedShare =
@@ -79,9 +103,10 @@ public final class BulkRoom {
         return refusals.values().stream().findFirst().filter(_ -> refusedShare >= 1 - TRIFLE);
     }
 
-    private void askFor(String index) {
+    private void askFor(String index, int bytes) {
         try {
             documents.requireRoom(index);
+            documents.expect(index, bytes).ifPresent(bulk -> held.put(index, bulk));
         } catch (CutlineException refusal) {
             refusals.put(index, refusal);
         }
@@ -110,5 +135,12 @@ public final class BulkRoom {
 
     private double shareOfIndex(String index) {
         return (double) bytesByIndex.get(index) / allBytes;
+    }
+
+    /** Doing so again does nothing. */
+    @Override
+    public void close() {
+        held.values().forEach(ComingBulk::close);
+        held.clear();
     }
 }

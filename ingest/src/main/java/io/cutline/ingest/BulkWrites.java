@@ -87,12 +87,13 @@ public final class BulkWrites {
         Set<Part> used = new LinkedHashSet<>();
         items.forEach(item -> used.add(parts.computeIfAbsent(item.name(), this::partFor)));
         deal(items);
-        if (!begun) {
-            // Not sooner: on a busy node hundreds of bulks could find room at once, before any of them is under way.
-            room.ask();
-            begun = true;
+        try (room) {
+            if (!begun) {
+                room.awaitTurn();
+                begun = true;
+            }
+            used.forEach(Part::send);
         }
-        used.forEach(Part::send);
         used.forEach(Part::await);
         return Iterators.transform(
                 items.iterator(), item -> parts.get(item.name()).nextOutcome());

@@ -21,6 +21,7 @@ import io.cutline.metadata.ClusterState;
 import io.cutline.metadata.GroupInfo;
 import io.cutline.metadata.IndexInfo;
 import io.cutline.metadata.MetadataView;
+import io.cutline.metadata.Timings;
 import io.cutline.net.health.PeerHealth;
 import io.cutline.net.relay.Relays;
 import io.cutline.net.relay.Tree;
@@ -51,6 +52,9 @@ public final class Documents {
     /** The most that a bulk waits for others to share its call to a leader. */
     private static final Duration MOST_WAIT_FOR_CALL = Duration.ofMillis(15);
 
+    /** Within this, a writer that waits for each answer sends its next bulk. */
+    private static final long WRITER_TURNS_NANOS = Duration.ofMillis(10).toNanos();
+
     private static final Duration FORGET_EVERY = Duration.ofMinutes(1);
 
     private final LeaderCall.Context context;
@@ -64,6 +68,9 @@ public final class Documents {
     private final WriteDoor door;
     private final ReadWindow reads;
     private final Rerouting rerouting;
+
+    /** When this node last answered a bulk that goes to so many groups that it might have waited for company. */
+    private volatile long patientAnsweredNanos;
 
     /** One that belongs to no node's pool. */
     public Documents(Transport transport, Scheduler scheduler, PeerHealth health, MetadataView catalog) {
@@ -88,6 +95,7 @@ public final class Documents {
             Tree tree,
             ChildPool requests) {
         door = new WriteDoor(requests, scheduler::nanoTime);
+        patientAnsweredNanos = scheduler.nanoTime() - WRITER_TURNS_NANOS;
         reads = new ReadWindow(scheduler::nanoTime);
         Relays relays =
                 new Relays(transport, scheduler, health, catalog, tree, List.of(GroupCalls.STATUS, GroupCalls.REQUEST));
@@ -121,6 +129,16 @@ public final class Documents {
         if (!door.hasRoom(index)) {
             throw WriteDoor.tooFast(index);
         }
+    }
+
+    /** Counts a bulk that has found room, from before it is parsed. Empty if it is too small for that. */
+    public Optional<ComingBulk> expect(String index, long bytes) {
+        return door.expect(index, bytes, context.scheduler());
+    }
+
+    /** What a bulk is told whose {@link ComingBulk#turn} has not come. */
+    public static CutlineException tooFast(String index) {
+        return WriteDoor.tooFast(index);
     }
 
     /** Whether this node has lately refused a bulk for this index, since they came too fast. */
@@ -210,9 +228,17 @@ public final class Documents {
             return CompletableFuture.completedFuture(Collections.nCopies(writes.size(), refused));
         }
         int spread = byGroup.size() + portion.otherGroups();
-        Bulk bulk = new Bulk(index, visit.get(), results, spread, ClientPresence.current());
+        Duration patience = Timings.patienceOfABulk(spread);
+        // It is most likely from the writer that has just been answered, which would send no company while it waited.
+        boolean followsAnAnswer = context.scheduler().nanoTime() - patientAnsweredNanos < WRITER_TURNS_NANOS;
+        Bulk bulk = new Bulk(index, visit.get(), results, followsAnAnswer ? 0 : spread, ClientPresence.current());
         return forEachGroup(index, group -> send(bulk, group, byGroup.getOrDefault(group.id(), List.of())))
-                .whenComplete((_, _) -> bulk.visit().leave())
+                .whenComplete((_, _) -> {
+                    if (!patience.isZero()) {
+                        patientAnsweredNanos = context.scheduler().nanoTime();
+                    }
+                    bulk.visit().leave();
+                })
                 .thenApply(_ -> Arrays.asList(results));
     }
 

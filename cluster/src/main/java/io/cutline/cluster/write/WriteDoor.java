@@ -3,6 +3,7 @@ package io.cutline.cluster.write;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.memory.ChildPool;
+import io.cutline.core.rpc.Scheduler;
 import java.util.Collection;
 import java.util.Map;
 import java.util.Optional;
@@ -56,6 +57,14 @@ final class WriteDoor {
         WriteWindow window = windows.get(index);
         return window == null
                 || (window.admits(isShortOfMemory()) && (!window.fallsBehind() || window.admitsBeside(backlog())));
+    }
+
+    /** Empty for a small bulk, since those are judged by their number as they are sent. */
+    Optional<ComingBulk> expect(String index, long bytes, Scheduler scheduler) {
+        return WriteWindow.isSmall(bytes)
+                ? Optional.empty()
+                : Optional.of(windows.computeIfAbsent(index, _ -> new WriteWindow(clock))
+                        .expect(bytes, scheduler));
     }
 
     boolean isFlooded(String index) {

@@ -1,10 +1,14 @@
 package io.cutline.cluster.write;
 
+import io.cutline.core.rpc.Scheduler;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SequencedSet;
 import java.util.UUID;
@@ -13,7 +17,7 @@ import java.util.function.LongSupplier;
 /**
  * Whether this node takes another bulk for one index, judged by how long the writes that it has taken wait. Thread-safe.
  *
- * <p>It takes everything until writes queue. From then on it keeps no more under way to a group than that group has answered in
+ * <p>It refuses nothing until writes queue, but a {@link ComingBulk} may have to wait. From then on it keeps no more under way to a group than that group has answered in
  * the last {@link #WAIT_NANOS}, so by Little's law a write that is taken waits about that long, whatever is offered. A group that
  * has stopped answering has a fault, which refusing others' writes would not mend, and is left out. When it answers again,
  * what it has gathered meanwhile is no flood either, for as long as that shrinks.
@@ -135,8 +139,11 @@ final class WriteWindow {
 
         /** Whether its writes are late because there are too many, and not merely because its leader is being replaced. */
         boolean isQueueing(long now) {
-            return waitNanos(now) > LATE_NANOS
-                    && (silenceNanos(now) < LATE_NANOS || bytesUnderWay > WINDOWS_IN_A_FAILOVER * windowBytes);
+            return waitNanos(now) > LATE_NANOS && !mayBeFailingOver(now);
+        }
+
+        boolean mayBeFailingOver(long now) {
+            return silenceNanos(now) >= LATE_NANOS && bytesUnderWay <= WINDOWS_IN_A_FAILOVER * windowBytes;
         }
 
         /** Whether it goes on answering late. The few bytes of small writes that a failover gathers are answered all at once. */
@@ -150,10 +157,14 @@ final class WriteWindow {
         }
 
         boolean isFull(long now) {
+            return isFullWith(0, now);
+        }
+
+        boolean isFullWith(long moreBytes, long now) {
             double allowedNanos = Math.clamp(WAIT_PER_LONE_WRITE * loneNanos, (double) WAIT_NANOS, LONGEST_WAIT_NANOS);
             // The hold counts twice, or a window that its first seconds have narrowed would hardly grow again.
             double forHold = 1 + (double) heldNanos / (double) (WAIT_NANOS + heldNanos);
-            return countedBytes() > windowAt(now) * forHold * allowedNanos / WAIT_NANOS;
+            return countedBytes() + moreBytes > windowAt(now) * forHold * allowedNanos / WAIT_NANOS;
         }
 
         long countedBytes() {
@@ -218,6 +229,7 @@ final class WriteWindow {
 
     private final LongSupplier clock;
     private final Map<UUID, Group> groups = new HashMap<>();
+    private final ComingBulks coming = new ComingBulks();
     private int bulks;
     private int smallBulks;
     private double requests;
@@ -230,23 +242,89 @@ final class WriteWindow {
 
     /** @param shortOfMemory if so, even a few bulks may be too many, since they are huge */
     synchronized boolean admits(boolean shortOfMemory) {
-        if (bulks < (shortOfMemory ? 2 : ALWAYS_BULKS)) {
+        long now = clock.getAsLong();
+        // Outside a flood, those that are coming may be yielding to queries, and so be no load on the groups.
+        boolean isFlooded = isFlooded(now);
+        if (bulks + (isFlooded ? coming.count() : 0) < (shortOfMemory ? 2 : ALWAYS_BULKS)) {
             return true;
         }
-        long now = clock.getAsLong();
-        long bytes = 0;
+        long bytes = coming.bytes();
         boolean full = false;
         for (Group group : groups.values()) {
             if (!group.hasStopped(now)) {
                 bytes += group.countedBytes();
-                full |= (isFlooded(now) || group.isQueueing(now)) && group.isFull(now);
+                full |= isFlooded
+                        ? group.isFullWith(coming.bytes() / groups.size(), now)
+                        : group.isQueueing(now) && group.isFull(now);
             }
         }
-        if (!full || (bytes < ALWAYS_BYTES && !isFlooded(now))) {
+        if (!full || (bytes < ALWAYS_BYTES && !isFlooded)) {
             return true;
         }
         noteRefusal(now);
         return false;
+    }
+
+    /** Counts a bulk that it {@link #admits}. A huge one is sent in slices, so it counts as no more than is always taken. */
+    synchronized ComingBulk expect(long bytes, Scheduler scheduler) {
+        ComingBulk bulk = new ComingBulk(this, Math.min(bytes, ALWAYS_BYTES), scheduler);
+        coming.add(bulk);
+        return bulk;
+    }
+
+    void lineUp(ComingBulk bulk) {
+        synchronized (this) {
+            coming.lineUp(bulk);
+        }
+        letPass();
+    }
+
+    void forget(ComingBulk bulk) {
+        synchronized (this) {
+            coming.remove(bulk);
+        }
+        letPass();
+    }
+
+    /** It goes beyond the window, unless that has proved too small for what comes. */
+    void endWait(ComingBulk bulk) {
+        boolean passes;
+        synchronized (this) {
+            if (!coming.waits(bulk)) {
+                return;
+            }
+            passes = !isFlooded() || hasRoomToSend();
+            if (passes) {
+                coming.pass(bulk);
+            } else {
+                coming.remove(bulk);
+            }
+        }
+        bulk.turn.complete(passes);
+    }
+
+    private void letPass() {
+        List<ComingBulk> passing = new ArrayList<>();
+        synchronized (this) {
+            for (Optional<ComingBulk> next = coming.firstWaiting();
+                    next.isPresent() && hasRoomToSend();
+                    next = coming.firstWaiting()) {
+                coming.pass(next.get());
+                passing.add(next.get());
+            }
+        }
+        passing.forEach(bulk -> bulk.turn.complete(true));
+    }
+
+    private boolean hasRoomToSend() {
+        long now = clock.getAsLong();
+        return bulks + coming.passedCount() < ALWAYS_BULKS
+                || (bulks > 0
+                        && groups.values().stream()
+                                .noneMatch(group -> !group.hasStopped(now)
+                                        && !group.underWay.isEmpty()
+                                        && (isFlooded(now) || !group.mayBeFailingOver(now))
+                                        && group.isFullWith(coming.passedBytes() / groups.size(), now)));
     }
 
     synchronized Backlog backlog() {
@@ -323,7 +401,7 @@ final class WriteWindow {
         return group != null && (group.lost || group.silenceNanos(clock.getAsLong()) > FAILOVER_NANOS);
     }
 
-    private static boolean isSmall(long bytes) {
+    static boolean isSmall(long bytes) {
         return bytes < ALWAYS_BYTES / ALWAYS_SMALL_BULKS;
     }
 
@@ -343,15 +421,18 @@ final class WriteWindow {
         smallBulks += isSmall(bytes) ? 1 : 0;
     }
 
-    synchronized void bulkEnded(long bytes, double share) {
-        assert bulks > 0;
-        bulks--;
-        requests = bulks == 0 ? 0 : requests - share;
-        smallBulks -= isSmall(bytes) ? 1 : 0;
+    void bulkEnded(long bytes, double share) {
+        synchronized (this) {
+            assert bulks > 0;
+            bulks--;
+            requests = bulks == 0 ? 0 : requests - share;
+            smallBulks -= isSmall(bytes) ? 1 : 0;
+        }
+        letPass();
     }
 
     synchronized boolean isIdle() {
-        return bulks == 0;
+        return bulks + coming.count() == 0;
     }
 
     synchronized Sent send(UUID to, long bytes) {

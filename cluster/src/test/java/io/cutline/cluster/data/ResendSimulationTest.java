@@ -86,6 +86,30 @@ class ResendSimulationTest {
         });
     }
 
+    @Test
+    void writersThatEachWaitForTheirAnswerAreNotKeptWaitingForCompany() {
+        assertThat(roundsOfTwoWriters(100)).isGreaterThan(roundsOfTwoWriters(0) * 9 / 10);
+    }
+
+    private int roundsOfTwoWriters(int otherGroups) {
+        WriteStory story = new WriteStory(folder, 1, false, List.of(), CROWD);
+        story.portion = new Portion(0.5, otherGroups);
+        story.write(story.documents, List.of("first"));
+        story.sim.run(Duration.ofSeconds(2));
+        for (int millis = 0; millis < 2000; millis++) {
+            for (Documents writer : List.of(story.documents, story.crowd.getFirst())) {
+                String name = writer.equals(story.documents) ? "a" : "b";
+                if (story.answers.entrySet().stream()
+                        .allMatch(one ->
+                                !one.getKey().startsWith(name) || one.getValue().isDone())) {
+                    story.write(writer, List.of(name + millis));
+                }
+            }
+            story.sim.run(Duration.ofMillis(1));
+        }
+        return story.answers.size();
+    }
+
     @ParameterizedTest
     @CsvSource({"1, 100, 202", "100, 30, 45"})
     void bulksThatGoToManyGroupsShareFewerEntries(int otherGroups, int fewest, int most) {

@@ -2,6 +2,7 @@ package io.cutline.cluster.data;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutline.cluster.write.ComingBulk;
 import io.cutline.cluster.write.Documents;
 import io.cutline.cluster.write.Portion;
 import io.cutline.core.CutlineException;
@@ -26,6 +27,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -55,6 +57,10 @@ class WriteFloodTest {
     private int slowness = 1;
     private int transitMillis = 10;
     private long term = 1;
+
+    /** For how long each bulk waits for queries. */
+    private Duration yielding = Duration.ZERO;
+
     private SimNode door;
     private Documents documents;
 
@@ -241,6 +247,19 @@ class WriteFloodTest {
         sim.run(Duration.ofSeconds(10));
         assertThat(flood.answeredWithin(Duration.ofSeconds(3)) + flood.refused).isEqualTo(10 * HIGHEST_BULK_RATE / 4);
         assertThat(flood.waits.size()).isGreaterThan(10 * HIGHEST_BULK_RATE / slowness * 8 / 10);
+    }
+
+    /** Before the first write is late, such a flood has brought ten seconds of work. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2})
+    void theFirstBulksOfAFloodOfASlowClusterWaitNoLongerThanLaterOnes(int secondsOfYielding) {
+        slowness = 20;
+        yielding = Duration.ofSeconds(secondsOfYielding);
+        Tally flood = offer(2 * HIGHEST_BULK_RATE, 10);
+        sim.run(Duration.ofSeconds(20));
+        assertThat(flood.answeredWithin(Duration.ofSeconds(4).plus(yielding))).isEqualTo(flood.waits.size());
+        assertThat(flood.waits.size() + flood.refused).isEqualTo(20 * HIGHEST_BULK_RATE);
+        assertThat(flood.waits.size()).isGreaterThan(10 * HIGHEST_BULK_RATE / slowness * 5 / 10);
     }
 
     @Test
@@ -447,12 +466,33 @@ class WriteFloodTest {
         write(index, writes, share, tally);
     }
 
+    /** As a bulk's endpoint does, once it has found room. */
+    private CompletableFuture<List<WriteResult>> writeInTurn(
+            IndexInfo index, List<Write> writes, double share, long bytes) {
+        Optional<ComingBulk> coming = documents.expect(index.name(), bytes);
+        CompletableFuture<Void> ready = new CompletableFuture<>();
+        if (yielding.isZero()) {
+            ready.complete(null);
+        } else {
+            door.schedule(yielding, () -> ready.complete(null));
+        }
+        return ready.thenCompose(_ -> coming.map(ComingBulk::turn).orElse(CompletableFuture.completedFuture(true)))
+                .thenCompose(passes -> {
+                    CompletableFuture<List<WriteResult>> results = passes
+                            ? documents.write(index, writes, new Portion(share, 0))
+                            : CompletableFuture.completedFuture(
+                                    List.of(new WriteResult.Failed(ErrorCode.OVERLOADED, "no room")));
+                    coming.ifPresent(ComingBulk::close);
+                    return results;
+                });
+    }
+
     private void write(IndexInfo index, List<Write> writes, double share, Tally tally) {
         long sentNanos = door.nanoTime();
         long bytes = writes.stream().mapToLong(WriteEntry::sizeOf).sum();
         requests.record(bytes);
         tally.sent++;
-        documents.write(index, writes, new Portion(share, 0)).thenAccept(results -> {
+        writeInTurn(index, writes, share, bytes).thenAccept(results -> {
             requests.release(bytes);
             tally.ended++;
             if (results.stream().allMatch(SAVED::equals)) {

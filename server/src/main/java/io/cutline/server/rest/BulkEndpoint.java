@@ -80,13 +80,17 @@ public final class BulkEndpoint {
     Reply bulk(Request request) {
         long startNanos = System.nanoTime();
         boolean refresh = Refresh.isAskedFor(request);
-        Optional<IOConsumer<JsonGenerator>> refusals = refuseUnparsed(request);
-        if (refusals.isPresent()) {
-            return reply(startNanos, true, false, refusals.get());
+        Outcome outcome;
+        try (BulkRoom room = ingest.newRoom()) {
+            Optional<IOConsumer<JsonGenerator>> refusals = refuseUnparsed(request, room);
+            if (refusals.isPresent()) {
+                return reply(startNanos, true, false, refusals.get());
+            }
+            room.recount();
+            outcome = BulkSlices.exceeds(request.content(), request.memory().partBytes())
+                    ? inSlices(request, room)
+                    : atOnce(request, room);
         }
-        Outcome outcome = BulkSlices.exceeds(request.content(), request.memory().partBytes())
-                ? inSlices(request)
-                : atOnce(request);
         boolean unseen = refresh
                 && !Refresh.await(cuts, outcome.writes.valid().indices()).isEmpty();
         refusedItems.increment((double) outcome.writes.valid().refused());
@@ -107,8 +111,7 @@ public final class BulkEndpoint {
         });
     }
 
-    private Outcome atOnce(Request request) {
-        BulkRoom room = ingest.newRoom();
+    private Outcome atOnce(Request request, BulkRoom room) {
         List<BulkItem> items =
                 BulkParser.parse(request.body(), request.segment("index"), request.memory(), room::count);
         // The items have copies of their documents, and take over the charge.
@@ -118,7 +121,7 @@ public final class BulkEndpoint {
     }
 
     /** The body is read twice, so that what refuses the whole request, even a lack of memory, does so before anything is applied. */
-    private Outcome inSlices(Request request) {
+    private Outcome inSlices(Request request, BulkRoom room) {
         long sliceBytes = request.memory().partBytes() / SLICES_PER_PART;
         request.memory().growAtMost(sliceBytes);
         long[] chargedBytes = {0};
@@ -129,7 +132,7 @@ public final class BulkEndpoint {
                         chargedBytes[0] = bytes;
                     }
                 });
-        BulkItems writes = new BulkItems(survey(request, reading.get()));
+        BulkItems writes = new BulkItems(survey(request, reading.get(), room));
         writes.valid().putOffSlowWrites(sliceBytes / 4);
         Spool results = request.content().companion(sliceBytes / 2);
         Spool lateResults = request.content().companion(sliceBytes / 4);
@@ -183,8 +186,7 @@ public final class BulkEndpoint {
         }
     }
 
-    private BulkWrites survey(Request request, BulkSlices slices) {
-        BulkRoom room = ingest.newRoom();
+    private BulkWrites survey(Request request, BulkSlices slices, BulkRoom room) {
         Set<String> names = new HashSet<>();
         ObjIntConsumer<String> tally = (name, bytes) -> {
             if (names.add(name)) {
@@ -232,8 +234,7 @@ public final class BulkEndpoint {
      * Most bulks of a flood are refused, and parsing them would take much of the cores from those that are not. Each item still gets its
      * own 429, since sinks send only those again, and end at a request's.
      */
-    private Optional<IOConsumer<JsonGenerator>> refuseUnparsed(Request request) {
-        BulkRoom room = ingest.newRoom();
+    private Optional<IOConsumer<JsonGenerator>> refuseUnparsed(Request request, BulkRoom room) {
         return BulkSkimmer.skim(request.content(), request.segment("index"), room::count)
                 .flatMap(skimmed -> room.ask().map(refusal -> json -> writeRefusals(json, skimmed, refusal)));
     }
