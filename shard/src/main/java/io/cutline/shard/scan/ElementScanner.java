@@ -7,8 +7,10 @@ import io.cutline.core.data.LongVector;
 import io.cutline.core.data.Vector;
 import io.cutline.core.expr.SortKey;
 import io.cutline.core.memory.MemoryAccount;
+import io.cutline.core.wire.WireLevel;
 import io.cutline.shard.ScanSpec;
 import io.cutline.shard.Scanner;
+import io.cutline.shard.Shard;
 import io.cutline.shard.ShardReader;
 import io.cutline.shard.part.ElementPart;
 import io.cutline.shard.part.ElementShard;
@@ -21,6 +23,12 @@ import java.util.function.Supplier;
 
 /** A scan of a nested table: any scanner, which is shown the elements in place of the documents. */
 public final class ElementScanner implements Scanner {
+    /** A cursor from here on has an element's number added. One below is a document's number, so cursors never fall. */
+    private static final long WITHIN_DOCUMENTS = Shard.MAX_SEQ_NO + 1;
+
+    /** A scan may go on at any replica, and those of earlier builds know only documents' numbers. */
+    private static final int WITHIN_DOCUMENTS_SINCE = 10;
+
     private final List<String> nesting;
     private final int width;
     private final Scanner inAnyOrder;
@@ -43,8 +51,12 @@ public final class ElementScanner implements Scanner {
 
     @Override
     public long scan(ShardReader reader, long afterSeqNo, Pages sink) {
-        return inOrder.get()
-                .scan(toScan(List.of(reader)).getFirst(), ElementShard.through(afterSeqNo), new WholeDocuments(sink));
+        ShardReader elements = toScan(List.of(reader)).getFirst();
+        boolean isWithin = afterSeqNo >= WITHIN_DOCUMENTS;
+        long after = isWithin ? afterSeqNo - WITHIN_DOCUMENTS : ElementShard.through(afterSeqNo);
+        return isWithin || WireLevel.allows(WITHIN_DOCUMENTS_SINCE)
+                ? inAnyOrder.scan(elements, after, new ByElements(sink))
+                : inOrder.get().scan(elements, after, new WholeDocuments(sink));
     }
 
     @Override
@@ -90,7 +102,19 @@ public final class ElementScanner implements Scanner {
                         .toList();
     }
 
-    /** A cursor cannot point into a document. So a sink that has had enough is still given the rest of the one that it is in. */
+    private record ByElements(Pages sink) implements Pages {
+        @Override
+        public boolean accept(Batch rows, long throughElement) {
+            return sink.accept(rows, WITHIN_DOCUMENTS + throughElement);
+        }
+
+        @Override
+        public MemoryAccount memory() {
+            return sink.memory();
+        }
+    }
+
+    /** For cursors that cannot point into a document. A sink that has had enough is still given the rest of the one that it is in. */
     private final class WholeDocuments implements Pages {
         private final Pages sink;
         private boolean wanted = true;

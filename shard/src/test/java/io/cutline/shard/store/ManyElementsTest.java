@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -69,6 +70,34 @@ class ManyElementsTest {
                 assertThat(Collections.max(sizes)).isLessThanOrEqualTo(4_000_000);
             }
         }
+    }
+
+    @Test
+    void aPageCanEndWithinADocument() throws IOException {
+        Mapping.Field value = new Mapping.Field("lines.v", FieldType.LONG).within(List.of("lines"));
+        String lines =
+                IntStream.range(0, 10_000).mapToObj(v -> "{\"v\":" + v + "}").collect(Collectors.joining(","));
+        ScanSpec spec = new ScanSpec(List.of(value.column()), Expr.TRUE, List.of(), List.of(0));
+        List<List<List<Object>>> pages = new ArrayList<>();
+        try (OneShard one = new OneShard(folder, OneShard.ROOMY)) {
+            put(one, new Mapping(List.of(LINES, value)), 0, 2, "{\"lines\":[" + lines + "]}");
+            try (ShardReader reader = Scans.open(one.shard, 1)) {
+                // An earlier build's cursor, after the first document.
+                long[] cursor = {0};
+                do {
+                    pages.add(new ArrayList<>());
+                    one.store.scanner(OneShard.INDEX, spec).scan(reader, cursor[0], (rows, through) -> {
+                        assertThat(through).isGreaterThan(cursor[0]);
+                        cursor[0] = through;
+                        pages.getLast().addAll(Scans.boxed(rows));
+                        return false;
+                    });
+                } while (!pages.getLast().isEmpty());
+            }
+        }
+        assertThat(pages.getFirst()).hasSizeLessThan(10_000);
+        assertThat(pages.stream().flatMap(List::stream).map(List::getFirst).toList())
+                .isEqualTo(LongStream.range(0, 10_000).boxed().toList());
     }
 
     /** No merge counts the elements of documents that are older than their field. */
