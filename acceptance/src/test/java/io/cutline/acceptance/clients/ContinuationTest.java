@@ -8,6 +8,7 @@ import io.cutline.tools.client.RestClient.Response;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -29,7 +30,7 @@ class ContinuationTest {
         SEARCH_AFTER_AN_ID;
 
         String name(String prefix) {
-            return prefix + ordinal();
+            return prefix + '_' + name().replace("_", "").toLowerCase(Locale.ROOT);
         }
     }
 
