@@ -34,6 +34,7 @@ public final class CpuScheduler {
     private final int cores;
     private final LongSupplier nanoTime;
     private final RunQueue<Runner> queue;
+    private final LockWaits lockWaits = new LockWaits();
 
     public CpuScheduler(int cores) {
         this(cores, System::nanoTime);
@@ -113,6 +114,15 @@ public final class CpuScheduler {
                 lock.unlock();
                 return null;
             });
+        }
+    }
+
+    /** As {@link #lock}, for one under which queries take turns at heavy work. The wait counts as {@link #delay}, so the door sees it. */
+    public static void queueFor(Lock lock) {
+        if (!CURRENT.isBound() || CURRENT.get().task.priority() == Priority.BACKGROUND) {
+            lock(lock);
+        } else {
+            CURRENT.get().queueFor(lock);
         }
     }
 
@@ -253,7 +263,10 @@ public final class CpuScheduler {
     }
 
     public synchronized QueueDelay delay(Team team) {
-        return queue.delay(team, nanoTime.getAsLong());
+        long nowNanos = nanoTime.getAsLong();
+        QueueDelay forCores = queue.delay(team, nowNanos);
+        long forLocks = lockWaits.longestNanos(team, nowNanos);
+        return forLocks > forCores.heavyNanos() ? new QueueDelay(forCores.lightNanos(), forLocks) : forCores;
     }
 
     /** Says whether the runner was given a core at once. Others who get one are woken. */
@@ -325,6 +338,19 @@ public final class CpuScheduler {
                     Thread.yield();
                 }
                 beginSlice();
+            }
+        }
+
+        void queueFor(Lock lock) {
+            synchronized (CpuScheduler.this) {
+                lockWaits.begin(task.team(), thread, nanoTime.getAsLong());
+            }
+            try {
+                lock(lock);
+            } finally {
+                synchronized (CpuScheduler.this) {
+                    lockWaits.end(task.team(), thread);
+                }
             }
         }
 

@@ -124,7 +124,8 @@ record Precedence(
             }
         }
         workshop.cache()
-                .leaveOffHeap(joined.stream()
+                .offHeap()
+                .leave(joined.stream()
                         .filter(index -> index.isLarge() && (index.hasRows() || index.isPending()))
                         .mapToLong(index -> index.isPending() && index.precedesColumns()
                                 ? workshop.pool().limitBytes()

@@ -192,7 +192,7 @@ final class ProjectionMaintainer {
     private boolean isResting(Step step) {
         return workshop.tick() < nextTryTicks.get(step.ordinal())
                 || (workshop.tick() < collectedByTicks.get(step.ordinal())
-                        && workshop.cache().exceedsOffHeapGuarantee());
+                        && workshop.cache().offHeap().exceedGuarantee());
     }
 
     void rest(long ticks) {
@@ -295,8 +295,8 @@ final class ProjectionMaintainer {
             return true;
         }
         boolean vacated = precedesColumns.getAsBoolean()
-                ? workshop.cache().vacateOffHeap(canWait ? bytesToCome() : Long.MAX_VALUE)
-                : learner != null && workshop.cache().dropIdleOffHeap();
+                ? workshop.cache().offHeap().vacate(canWait ? bytesToCome() : Long.MAX_VALUE)
+                : learner != null && workshop.cache().offHeap().dropIdle();
         collectedByTicks.set(step.ordinal(), workshop.tick() + (vacated ? TICKS_FOR_COLLECTOR : 0));
         return vacated;
     }
@@ -335,7 +335,7 @@ final class ProjectionMaintainer {
             return;
         }
         if (learner != null && !lacksRows(shards)) {
-            workshop.cache().endVacancy();
+            workshop.cache().offHeap().endVacancy();
         }
         if (columns.equals(wanted.columns())
                 && lacksRows(shards.stream().filter(shard -> !shard.isClosed()).toList())) {

@@ -95,7 +95,7 @@ record RoomGrants(Workshop workshop, Collection<ProjectionDemand> joined) {
                 lacking.stream().mapToLong(own -> own.keeper.offHeapBytes()).sum();
         return lackOffHeap(
                         (long) (scale * bytes),
-                        freeBytes(all) - workshop.cache().offHeapBytesInUse())
+                        freeBytes(all) - workshop.cache().offHeap().bytesInUse())
                 .or(() -> lackOnHeap(sumOfHeap(lacking), 0));
     }
 
@@ -115,7 +115,7 @@ record RoomGrants(Workshop workshop, Collection<ProjectionDemand> joined) {
         long freeBytes = freeBytes(staying)
                 + going.stream().mapToLong(other -> other.keeper.offHeapBytes()).sum()
                 - (grantBeside(claim, staying) == Grant.BESIDE_COLUMNS
-                        ? workshop.cache().offHeapBytesInUse()
+                        ? workshop.cache().offHeap().bytesInUse()
                         : 0);
         return lackOffHeap(bytes, freeBytes).or(() -> lackOnHeap(heapBytesToCome(claim), sumOfHeap(going)));
     }

@@ -9,7 +9,7 @@ import java.lang.ref.WeakReference;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
@@ -19,26 +19,23 @@ import org.apache.lucene.util.IOSupplier;
 
 /** The codes and postings of one field in one memtable or segment. Any thread may ask, and the first to ask builds. */
 public final class CachedColumn {
-    /** Sorting a column costs about as much as scanning it so many times. */
-    private static final int SCANS_PER_SORT = 8;
-
     /** Reading one row's keyword from a segment costs about as much as reading the codes of this many in turn. */
     public static final int ROWS_PER_KEYWORD = 8;
-
-    /** And about as much as building the codes of this many, since a scattered row's keyword is in a block that must be decoded. */
-    private static final int ROWS_BUILT_PER_READ = 32;
-
-    /** Keywords that are read one by one get their codes once that would have paid within so many ticks. */
-    private static final int TICKS_TO_REPAY = 3600;
 
     private static final int WORKING_BYTES_PER_ROW = 32;
 
     private static final int BYTES_TO_BUILD_CODES = 14;
     private static final int BYTES_TO_BUILD_HASHES = 8;
 
+    // Guesses at what is kept.
+    private static final int BYTES_PER_CODE = 4;
+    private static final int BYTES_PER_POSTING = 5;
+
     private static final int MOST_TOTALS = 8;
 
     private static final int STEPS_PER_BLOCK = 16 * Codes.BLOCK_ROWS;
+
+    final ColumnUse use;
 
     private final ColumnCache cache;
     private final SharedField field;
@@ -51,12 +48,16 @@ public final class CachedColumn {
     private volatile KeywordHashes hashes;
     private volatile Spellings spellings;
 
-    // What was last built on the heap for a large segment. Scans hold it after it has been evicted, beyond any budget,
-    // and a sort holds
-    // that of every segment. So it is taken back while it lives, or each further scan would come to hold a copy of its
-    // own.
+    /** What was last built on the heap for a large segment. A scan has no pin between two pages, and takes this back if it still lives. */
     private Reference<Codes> builtCodes = new WeakReference<>(null);
-    private Reference<Postings> builtPostings = new WeakReference<>(null);
+
+    /** Of a segment's numbers. They outlast an eviction. */
+    private volatile FileCodes.Bounds bounds = FileCodes.Bounds.UNKNOWN;
+
+    /** Whether it has been evicted for lack of room, and then whether its postings have. */
+    private volatile boolean wasLost;
+
+    private volatile boolean lostPostings;
 
     /** The numbers of ids that are a prefix and a number. */
     private volatile Codes serials;
@@ -71,15 +72,6 @@ public final class CachedColumn {
     /** The identity of the dictionary with which the source last declined to give codes. */
     private volatile Object declined;
 
-    private volatile long usedAtTick;
-    private volatile long postingsUsedAtTick;
-
-    /** Unlike a use, building it ahead of need does not count. */
-    private volatile long scannedAtTick = Long.MIN_VALUE;
-
-    private final AtomicLong singleReads = new AtomicLong();
-    private volatile long countedSinceTick;
-    private final AtomicLong avoidableRows = new AtomicLong();
     private boolean codesWereShed;
     private boolean postingsWereShed;
     private Codes.Builder codesBuilder;
@@ -98,38 +90,106 @@ public final class CachedColumn {
         this.cache = cache;
         this.field = field;
         this.source = source;
+        use = new ColumnUse(cache);
     }
 
     /** Codes for at least the first {@code rows} rows, or null if this text has none. */
     public Codes codes(int rows) {
-        if (scannedAtTick != cache.tick()) {
-            scannedAtTick = cache.tick();
-        }
+        use.noteNeed();
+        use.noteScan();
         return load(rows);
     }
 
-    /** As {@link #codes}, for a scan that gives only so many scattered rows' keywords. Null if those are sooner read one by one. */
-    public Codes codesForFew(int rows, int reads) {
-        if (!PartColumns.isLarge(source) || field.dictionary() == null || !source.hasManyKeywords(field.column())) {
+    /** As {@link #codes}, for a column that is not text and a scan that expects to read few of its rows. Without room it reads the file. */
+    public CodeReader codesOrFile(int rows) {
+        if (!canReadFile()) {
             return codes(rows);
         }
-        if (peek(rows, field.dictionary()) != null) {
-            return codes(rows);
+        return goesWithoutCodes() ? file() : codesUnneeded(rows);
+    }
+
+    /** Says that a scan has read much of what {@link #codesOrFile} gave. */
+    public void noteNeeded() {
+        use.noteNeed();
+    }
+
+    /** Its lowest and highest code, and whether it has NULLs. It builds no codes that it has had before. */
+    public CodeReader outline(int rows) {
+        return codes == null && !bounds.equals(FileCodes.Bounds.UNKNOWN) && canReadFile() ? file() : codes(rows);
+    }
+
+    private boolean canReadFile() {
+        return isLarge() && !cache.isAside() && source.hasFileOf(field.column());
+    }
+
+    private CodeReader file() {
+        return new FileCodes(() -> source.numbers(field.column()), bounds, use);
+    }
+
+    /** As {@link #codes}, for a scan that could have done without them. */
+    private Codes codesUnneeded(int rows) {
+        use.noteScan();
+        return load(rows);
+    }
+
+    /** Whether a scan that can read the file should. Reads that cost more than a build each second have the codes built all the same. */
+    private boolean goesWithoutCodes() {
+        if (codes != null || hasRoomForSpareCodes()) {
+            return false;
         }
-        if (!hasPaid(reads)) {
+        boolean isCostly = use.takeCostlyFileReads(source.rows());
+        if (isCostly) {
+            use.noteNeed();
+        }
+        return !isCostly;
+    }
+
+    private boolean hasRoomForSpareCodes() {
+        return !cache.isShort() && (!wasLost || cache.resident.hasSpareRoom((long) BYTES_PER_CODE * source.rows()));
+    }
+
+    /** False if its postings would most likely be evicted before they had repaid their sort. */
+    private boolean hasRoomToSort() {
+        return !isLarge()
+                || !(lostPostings || cache.isShort())
+                || cache.resident.hasSpareRoom((long) BYTES_PER_POSTING * source.rows());
+    }
+
+    /** As {@link #codes}, for a scan that gives only so many scattered rows. Null for keywords that are better read one by one. */
+    public CodeReader codesForFew(int rows, int reads) {
+        if (!isLarge()) {
+            return codes(rows);
+        } else if (field.dictionary() == null) {
+            return codesOrFile(rows);
+        } else if (!source.hasManyKeywords(field.column())) {
+            return codesOfFewKeywords(rows, reads);
+        } else if (peek(rows, field.dictionary()) != null) {
+            return codesUnneeded(rows);
+        } else if (!use.hasPaid(reads, source.rows())) {
             return null;
         } else if (cache.isAside()) {
             return codes(rows);
+        } else if (hasRoomForSpareCodes()) {
+            paidBuild = () -> codesUnneeded(rows);
         }
-        paidBuild = () -> codes(rows);
         return null;
+    }
+
+    private Codes codesOfFewKeywords(int rows, int reads) {
+        if (!canReadFile()) {
+            return codes(rows);
+        } else if (goesWithoutCodes()) {
+            use.noteFileReads(reads);
+            return null;
+        }
+        return codesUnneeded(rows);
     }
 
     /** As {@link #codes}, for a scan that asks only which rows are NULL. Many keywords then need no dictionary, and no second to fill it. */
     public Codes nulls(int rows) {
+        use.noteNeed();
         Codes known = presence;
         if (known != null) {
-            touch();
             return known;
         }
         if (PartColumns.isLarge(source)
@@ -149,6 +209,7 @@ public final class CachedColumn {
      * @param width as for a new one
      */
     public Optional<StretchTotals> totals(StretchTotals.Kind kind, int width) {
+        use.noteNeed();
         Optional<StretchTotals> known = findTotals(kind);
         if (known.isEmpty() && totals.size() < MOST_TOTALS) {
             CpuScheduler.lock(building);
@@ -203,8 +264,8 @@ public final class CachedColumn {
     public Codes serials(int reads, IOConsumer<Codes.Builder> load) {
         Codes known = serials;
         if (known != null) {
-            touch();
-        } else if (PartColumns.isLarge(source) && !cache.isAside() && hasPaid(reads)) {
+            use.noteUse();
+        } else if (isLarge() && !cache.isAside() && use.hasPaid(reads, source.rows()) && hasRoomForSpareCodes()) {
             paidBuild = () -> {
                 build(BYTES_TO_BUILD_CODES, () -> buildSerials(load));
                 cache.trim();
@@ -219,16 +280,6 @@ public final class CachedColumn {
         Codes packed = builder.pack();
         keep(() -> serials = packed);
         return packed;
-    }
-
-    /** Counts reads of scattered rows, and says whether they have come to what a build costs. The count then starts again. */
-    private boolean hasPaid(int reads) {
-        if (cache.tick() - countedSinceTick > TICKS_TO_REPAY) {
-            countedSinceTick = cache.tick();
-            singleReads.set(0);
-        }
-        long paid = singleReads.addAndGet(reads);
-        return ROWS_BUILT_PER_READ * paid >= source.rows() && singleReads.compareAndSet(paid, 0);
     }
 
     boolean hasPaidBuild() {
@@ -251,9 +302,10 @@ public final class CachedColumn {
         if (hasTooManyElements()) {
             return;
         }
-        if (withPostings && (!isLarge() || cache.hasRoomToSort())) {
+        if (withPostings && hasRoomToSort()) {
             postings(source.rows());
         } else if (!field.column().type().isArray()) {
+            use.noteNeed();
             load(source.rows());
         }
     }
@@ -270,11 +322,11 @@ public final class CachedColumn {
     }
 
     long scannedAtTick() {
-        return scannedAtTick;
+        return use.scannedAtTick();
     }
 
     private Codes load(int rows) {
-        touch();
+        hold();
         Codes known = codes;
         if (known == null || known.size() < rows) {
             known = isDeclined()
@@ -283,6 +335,13 @@ public final class CachedColumn {
             cache.trim();
         }
         return known;
+    }
+
+    private void hold() {
+        use.noteUse();
+        if (isLarge()) {
+            ColumnPins.pin(use);
+        }
     }
 
     private boolean isSegmentAside() {
@@ -303,7 +362,7 @@ public final class CachedColumn {
     public int readKeywords(
             SortedDocValues values, int[] rows, int count, Object[] into, int offset, IntPredicate admits)
             throws IOException {
-        touch();
+        use.noteNeed();
         Spellings known = spellings;
         long before = known == null ? 0 : known.bytes();
         Spellings used = known != null ? known : new Spellings(values.getValueCount(), cache.lendableBytes());
@@ -324,7 +383,7 @@ public final class CachedColumn {
 
     /** A scan that has just read it is likely to be back for its next page. */
     boolean isInUse() {
-        return usedAtTick >= cache.tick() - 1;
+        return use.usedAtTick() >= cache.tick() - 1;
     }
 
     boolean isLarge() {
@@ -336,8 +395,17 @@ public final class CachedColumn {
         return PartColumns.isLarge(source) && isInUse();
     }
 
-    boolean hasHashes() {
-        return hashes != null;
+    /** Whether scans would hardly miss it. */
+    boolean isDispensable() {
+        return !use.isNeeded();
+    }
+
+    /** The highest goes first. The second cache may hold less than one query needs. It spares what that asks for, and of this what is dearest to build. */
+    long idleness() {
+        if (!cache.isAside()) {
+            return isMidScan() ? -1 : (cache.tick() - use.usedAtTick()) / ColumnCache.TICKS_BETWEEN_SWEEPS;
+        }
+        return isInUse() ? -1 : 2 * (cache.tick() - field.askedAtTick()) + (hashes != null ? 0 : 1);
     }
 
     /** The codes that it has now, if they cover so many rows and are from this dictionary. Otherwise null. It is no use of the cache. */
@@ -364,12 +432,11 @@ public final class CachedColumn {
         if ((cache.isAside() && PartColumns.isLarge(source)) || hasTooManyElements()) {
             return null;
         }
-        touch();
-        if (postingsUsedAtTick != cache.tick()) {
-            postingsUsedAtTick = cache.tick();
-        }
+        hold();
+        use.noteLookUp();
         Postings known = postings;
-        if (known == null && isLarge() && !cache.hasRoomToSort()) {
+        if (known == null && !hasRoomToSort()) {
+            cache.resident.noteShortage();
             return null;
         }
         if (known == null || known.rows() < rows) {
@@ -382,12 +449,12 @@ public final class CachedColumn {
 
     /** Says that a scan for a range visited so many rows, most of which postings would have spared it. */
     public void noteAvoidable(long rows) {
-        avoidableRows.addAndGet(rows);
+        use.noteAvoidable(rows);
     }
 
     /** A segment's postings, if it has them, or once the scans without them have cost as much as they will. */
     public Optional<SortedPostings> postingsForRanges() {
-        boolean pays = avoidableRows.get() >= (long) SCANS_PER_SORT * source.rows();
+        boolean pays = use.wouldRepaySort(source.rows());
         return source.isSealed()
                         && (postings != null || pays)
                         && postings(source.rows()) instanceof SortedPostings sorted
@@ -399,12 +466,6 @@ public final class CachedColumn {
     synchronized void release() {
         released = true;
         charge();
-    }
-
-    private void touch() {
-        if (usedAtTick != cache.tick()) {
-            usedAtTick = cache.tick();
-        }
     }
 
     private boolean isDeclined() {
@@ -422,41 +483,36 @@ public final class CachedColumn {
         }
     }
 
-    /** Builds for which the cache has no room take turns. One that holds a lock cannot wait, unless it might fill the heap. */
     private <T> T build(int bytesPerRow, IOSupplier<T> arrays) {
-        if (!PartColumns.isLarge(source)) {
+        if (!isLarge()) {
             return buildNow(0, arrays);
         }
         long workingBytes = (long) bytesPerRow * source.rows();
-        boolean hasRoom = cache.announceBuild(workingBytes);
-        try {
-            if (!hasTooManyElements() && (hasRoom || CpuScheduler.isKeepingCore())) {
-                return buildNow(workingBytes, arrays);
-            }
-            CpuScheduler.lock(cache.buildWithoutRoom);
-            try {
-                return buildNow(workingBytes, arrays);
-            } finally {
-                cache.buildWithoutRoom.unlock();
-            }
-        } finally {
-            cache.endBuild(workingBytes);
+        return cache.builds.run(workingBytes, hasTooManyElements(), this::lock, () -> buildNow(workingBytes, arrays));
+    }
+
+    /** A first build ends the wait of all who come for it. To build again what had no room is a queue, which grows with each query. */
+    private void lock(Lock lock) {
+        if (wasLost && isLarge()) {
+            CpuScheduler.queueFor(lock);
+        } else {
+            CpuScheduler.lock(lock);
         }
     }
 
     private <T> T buildNow(long workingBytes, IOSupplier<T> arrays) {
-        CpuScheduler.lock(building);
-        cache.recordWork(workingBytes);
-        boolean slow = source.isSealed() && cache.beingBuilt.add(source);
+        lock(building);
+        cache.builds.recordWork(workingBytes);
+        boolean slow = source.isSealed() && cache.builds.beingBuilt.add(source);
         try {
             return arrays.get();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         } finally {
-            cache.recordWork(-workingBytes);
-            touch();
+            cache.builds.recordWork(-workingBytes);
+            use.noteUse();
             if (slow) {
-                cache.beingBuilt.remove(source);
+                cache.builds.beingBuilt.remove(source);
             }
             Codes built = codes;
             if (built != null && !Objects.equals(built.dictionary(), field.dictionary())) {
@@ -487,6 +543,7 @@ public final class CachedColumn {
         codes = sealed ? builder.pack() : builder.build();
         if (sealed && PartColumns.isLarge(source)) {
             builtCodes = new WeakReference<>(codes);
+            bounds = new FileCodes.Bounds(codes.min(), codes.max(), codes.hasNulls());
         }
         settle();
         return codes;
@@ -547,22 +604,10 @@ public final class CachedColumn {
             if (codesBuilder != null && postingsBuilder == null) {
                 postingsBuilder = new ChainedPostings.Builder(column.dictionary());
             }
-            postings = codesBuilder == null ? sorted(column) : postingsBuilder.catchUp(column);
+            postings = codesBuilder == null ? SortedPostings.of(column) : postingsBuilder.catchUp(column);
             settle();
         }
         return postings;
-    }
-
-    private Postings sorted(Codes column) {
-        Postings held = builtPostings.get();
-        if (held != null && Objects.equals(held.dictionary(), column.dictionary())) {
-            return held;
-        }
-        Postings sorted = SortedPostings.of(column);
-        if (PartColumns.isLarge(source)) {
-            builtPostings = new WeakReference<>(sorted);
-        }
-        return sorted;
     }
 
     /** Moves a segment's arrays off the heap. A memtable's go on changing, and stay. */
@@ -588,18 +633,31 @@ public final class CachedColumn {
         if (!source.isSealed()) {
             return;
         }
-        if (postings != null && postingsUsedAtTick < tick && !postingsWereShed) {
+        if (postings != null && use.postingsUsedAtTick() < tick && !postingsWereShed) {
             postingsWereShed = true;
             dropPostings();
         }
-        if (usedAtTick < tick && !codesWereShed) {
+        if (use.usedAtTick() < tick && !codesWereShed) {
             codesWereShed = true;
             evict();
         }
     }
 
+    /** Drops its postings for lack of room. */
+    void losePostings() {
+        lostPostings = true;
+        dropPostings();
+    }
+
+    /** Drops everything for lack of room. */
+    void lose() {
+        wasLost = true;
+        lostPostings |= hasPostings();
+        evict();
+    }
+
     synchronized void dropPostings() {
-        avoidableRows.set(0);
+        use.forgetAvoidable();
         offHeapBytes -= offHeapPostingsBytes;
         offHeapPostingsBytes = 0;
         postings = null;
@@ -609,7 +667,7 @@ public final class CachedColumn {
 
     synchronized void evict() {
         offHeapPostingsBytes = 0;
-        avoidableRows.set(0);
+        use.forgetAvoidable();
         isOffHeap = false;
         offHeapBytes = 0;
         codes = null;
@@ -626,7 +684,7 @@ public final class CachedColumn {
     private void settle() {
         charge();
         if (PartColumns.isLarge(source)) {
-            cache.place(this);
+            cache.resident.place(this);
         }
     }
 
@@ -640,7 +698,7 @@ public final class CachedColumn {
                         + totals.stream().mapToLong(StretchTotals::bytes).sum()
                         + (presence == null ? 0 : presence.bytes())
                         + (serials == null ? 0 : serials.bytes());
-        cache.recharge(this, chargedBytes, bytes);
+        cache.resident.recharge(this, chargedBytes, bytes);
         chargedBytes = bytes;
     }
 
@@ -661,7 +719,7 @@ public final class CachedColumn {
     }
 
     long usedAtTick() {
-        return usedAtTick;
+        return use.usedAtTick();
     }
 
     int cachedRows() {

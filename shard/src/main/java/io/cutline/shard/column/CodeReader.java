@@ -1,6 +1,6 @@
 package io.cutline.shard.column;
 
-/** The codes of one column, however they are stored. Any thread may read. */
+/** The codes of one column, however they are stored. Any thread may read, unless it was given to one scan. */
 public interface CodeReader {
     /** Writes the codes of the first {@code count} rows from {@code offset} on. A NULL row gives an arbitrary code. */
     void read(int[] rows, int count, long[] into, int offset);

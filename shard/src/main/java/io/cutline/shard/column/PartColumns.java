@@ -39,7 +39,7 @@ public final class PartColumns {
 
     /** Whether a scan might have to wait for another thread's build. */
     public boolean areBeingBuilt() {
-        return !cache.beingBuilt.isEmpty() && cache.beingBuilt.contains(source);
+        return !cache.builds.beingBuilt.isEmpty() && cache.builds.beingBuilt.contains(source);
     }
 
     /** Builds what scans of the index have asked for, so that none of them has to. */

@@ -39,6 +39,11 @@ public final class SharedField {
         return cache;
     }
 
+    /** As {@link ColumnCache#isShort}. */
+    public boolean isCacheShort() {
+        return cache.isShort();
+    }
+
     public Column column() {
         return column;
     }

@@ -503,12 +503,24 @@ public final class Segment extends Part {
 
     @Override
     boolean loadField(Column column, int size, Codes.Builder into) throws IOException {
-        String name = SegmentLayout.nameOf(column.name());
         if (column.type() == Type.TEXT) {
-            return loadKeywords(name, into);
+            return loadKeywords(SegmentLayout.nameOf(column.name()), into);
         }
-        loadNumbers(DocValues.getNumeric(reader, name), into);
+        loadNumbers(numbers(column), into);
         return true;
+    }
+
+    @Override
+    public boolean hasFileOf(Column column) {
+        boolean hasCodes = column.type() == Type.TEXT
+                ? !column.fullText() && !hasTerms(column.name())
+                : column.type().storage() != Type.Storage.OBJECT;
+        return hasCodes && !Column.HIDDEN.contains(column) && rowsBefore(column) == 0;
+    }
+
+    @Override
+    public NumericDocValues numbers(Column column) throws IOException {
+        return DocValues.getNumeric(reader, SegmentLayout.nameOf(column.name()));
     }
 
     private void loadNumbers(NumericDocValues values, Codes.Builder into) throws IOException {

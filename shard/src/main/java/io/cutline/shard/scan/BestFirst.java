@@ -2,6 +2,7 @@ package io.cutline.shard.scan;
 
 import io.cutline.shard.Scanner;
 import io.cutline.shard.column.Codes;
+import io.cutline.shard.column.ColumnPins;
 import io.cutline.shard.column.SharedField;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -10,8 +11,8 @@ import java.util.Queue;
 /**
  * Visits the blocks of many slices in order of the best row that each could hold, and stops at the sink's bound.
  *
- * <p>Ranges of blocks wait in one queue. A range is split only when it comes first, so a part or a range that cannot beat
- * the bound costs one entry.
+ * <p>A slice is opened, and a range of its blocks split, only when it comes first. So what cannot beat the bound costs one entry. While
+ * the cache is short of room, it finishes one slice before it opens the next, and so holds the columns of only one.
  */
 final class BestFirst {
     private static final int FAN_OUT = 16;
@@ -22,8 +23,10 @@ final class BestFirst {
     /** A range is scanned whole once it is expected to hold no more matches than this. */
     private static final int MATCHES_PER_RANGE = 4;
 
-    /** The blocks from {@code first} up to {@code end}. {@code filter} is null for a whole slice not yet looked into. */
-    private record Range(long rank, Slice slice, Codes codes, SliceFilter filter, int first, int end) {}
+    private record Unopened(long rank, Slice slice) {}
+
+    /** The blocks from {@code first} up to {@code end}. */
+    private record Range(long rank, Codes codes, SliceFilter filter, int first, int end) {}
 
     private final Scan scan;
     private final SharedField field;
@@ -31,6 +34,9 @@ final class BestFirst {
     private final BatchBuilder output;
     private final Scanner.Rows sink;
     private final Queue<Range> queue = new PriorityQueue<>((left, right) -> Long.compare(right.rank(), left.rank()));
+    private final Queue<Unopened> unopened =
+            new PriorityQueue<>((left, right) -> Long.compare(right.rank(), left.rank()));
+    private final ColumnPins pins = new ColumnPins();
     private Codes inHand;
     private long bound;
     private long matches;
@@ -48,33 +54,53 @@ final class BestFirst {
     void run(List<Slice> slices) {
         scan.siftBy((_, rows, count) -> keepWithinBound(rows, count));
         for (Slice slice : slices) {
-            Codes codes = slice.codes(field);
-            queue.add(new Range(ranking.ofColumn(codes), slice, codes, null, 0, Codes.blocks(slice.to())));
+            unopened.add(new Unopened(
+                    ranking.ofColumn(slice.part().columns().get(field).outline(slice.to())), slice));
         }
-        while (!queue.isEmpty() && queue.peek().rank() >= bound) {
-            if (!visit(queue.remove())) {
-                return;
-            }
-        }
-        if (output.rows() > 0) {
+        if (pins.during(this::visitAll) && output.rows() > 0) {
             sink.accept(output.build());
         }
+    }
+
+    /** False, as are the methods below, once the sink wants no more. */
+    private boolean visitAll() {
+        for (boolean more = true; more; ) {
+            boolean mayOpen = !unopened.isEmpty() && unopened.peek().rank() >= bound;
+            if (queue.isEmpty() || queue.peek().rank() < bound) {
+                if (!mayOpen) {
+                    return true;
+                }
+                queue.clear();
+                pins.release();
+                more = open(unopened.remove());
+            } else if (mayOpen && unopened.peek().rank() > queue.peek().rank() && !field.isCacheShort()) {
+                more = open(unopened.remove());
+            } else {
+                more = visit(queue.remove());
+            }
+        }
+        return false;
+    }
+
+    private boolean open(Unopened next) {
+        Slice slice = next.slice();
+        SliceFilter filter = scan.bind(slice);
+        if (filter == null) {
+            return true;
+        }
+        inHand = slice.codes(field);
+        SliceFilter.Route route = filter.cheapestRoute(slice.rows() / SHARE_SCANNED);
+        if (route != null) {
+            return scan.along(route, filter, this::offer);
+        }
+        filter.noteScanned();
+        return visit(new Range(next.rank(), inHand, filter, 0, Codes.blocks(slice.to())));
     }
 
     private boolean visit(Range range) {
         inHand = range.codes();
         Scan.Matches out = this::offer;
         SliceFilter filter = range.filter();
-        if (filter == null) {
-            filter = scan.bind(range.slice());
-            if (filter == null) {
-                return true;
-            }
-            SliceFilter.Route route = filter.cheapestRoute(range.slice().rows() / SHARE_SCANNED);
-            if (route != null) {
-                return scan.along(route, filter, out);
-            }
-        }
         if (range.end() - range.first() <= blocksAtOnce()) {
             return !filter.mayPassAny(range.first(), range.end())
                     || scan.blocks(filter, range.first(), range.end(), out);
@@ -97,7 +123,7 @@ final class BestFirst {
                 rank = Math.max(rank, ranking.ofBlock(range.codes(), block));
             }
             if (rank >= bound && filter.mayPassAny(first, end)) {
-                queue.add(new Range(rank, range.slice(), range.codes(), filter, first, end));
+                queue.add(new Range(rank, range.codes(), filter, first, end));
             }
         }
     }

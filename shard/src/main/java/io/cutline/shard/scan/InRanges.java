@@ -70,6 +70,14 @@ public record InRanges(SharedField field, long[] lows, long[] highs) implements 
         return overlaps(codes.min(), codes.max()) ? new Bound(this, slice, codes, scratch) : null;
     }
 
+    /** As {@link #bind}, beside a list that may leave it few rows to test. The cache need not make room for its column. */
+    RowTest bindBesideList(Slice slice, long[] scratch) {
+        CodeReader reader = slice.part().columns().get(field).codesOrFile(slice.to());
+        return reader instanceof Codes codes && overlaps(codes.min(), codes.max())
+                ? new Bound(this, slice, codes, scratch)
+                : on(reader, scratch);
+    }
+
     @Override
     public RowTest on(CodeReader codes, long[] scratch) {
         return overlaps(codes.min(), codes.max()) ? (rows, count) -> keep(codes, scratch, rows, count) : null;
@@ -177,6 +185,11 @@ public record InRanges(SharedField field, long[] lows, long[] highs) implements 
             if (passing * SliceFilter.POSTING_ROW_COST < visited) {
                 column().noteAvoidable(visited);
             }
+        }
+
+        @Override
+        public void noteScanned() {
+            column().noteNeeded();
         }
 
         private CachedColumn column() {

@@ -49,6 +49,9 @@ public interface RowTest {
     /** Says that a scan had to visit so many of the slice's rows, which are more than a few thousand. */
     default void noteVisited(long visited) {}
 
+    /** Says that a scan goes through the slice's blocks, and not along postings. */
+    default void noteScanned() {}
+
     /** One that can decide the rows of a block together, which for most blocks takes no look at them. */
     interface ByBlocks extends RowTest {
         /** A bit for each row of the block that passes. Those beyond the slice's last row mean nothing. */

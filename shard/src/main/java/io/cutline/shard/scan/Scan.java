@@ -3,6 +3,7 @@ package io.cutline.shard.scan;
 import io.cutline.core.data.Batch;
 import io.cutline.core.memory.MemoryAccount;
 import io.cutline.shard.column.Codes;
+import io.cutline.shard.column.ColumnPins;
 import io.cutline.shard.column.RowSet;
 import io.cutline.shard.column.SharedField;
 import io.cutline.shard.join.Totaller;
@@ -72,6 +73,10 @@ public final class Scan {
 
     /** Gives all the slice's matches. This and the methods below return false once {@code out} has, and the scan is then over. */
     public boolean all(Slice slice, Matches out) {
+        return ColumnPins.whileReading(slice.part(), () -> allPinned(slice, out));
+    }
+
+    private boolean allPinned(Slice slice, Matches out) {
         SliceFilter filter = bind(slice);
         if (filter == null) {
             return true;
@@ -92,6 +97,10 @@ public final class Scan {
                 || !conditions.stream().allMatch(each -> each instanceof InRanges || each instanceof IsNull)) {
             return false;
         }
+        return ColumnPins.whileReading(slice.part(), () -> totalPinned(slice, output, request, out));
+    }
+
+    private boolean totalPinned(Slice slice, List<SharedField> output, Totaller.Request request, Consumer<Batch> out) {
         SliceFilter filter = bind(slice);
         if (filter == null) {
             return true;
@@ -167,6 +176,7 @@ public final class Scan {
     }
 
     private boolean passingBlocks(SliceFilter filter, Matches out) {
+        filter.noteScanned();
         boolean skips = filter.skipsBlocks();
         int last = Codes.blocks(filter.slice().to());
         for (int first = filter.slice().from() / Codes.BLOCK_ROWS; first < last; ) {

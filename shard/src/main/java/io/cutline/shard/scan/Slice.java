@@ -3,6 +3,7 @@ package io.cutline.shard.scan;
 import io.cutline.core.data.Utf8Text;
 import io.cutline.shard.ShardReader;
 import io.cutline.shard.column.CachedColumn;
+import io.cutline.shard.column.CodeReader;
 import io.cutline.shard.column.Codes;
 import io.cutline.shard.column.RowSet;
 import io.cutline.shard.column.RowValues;
@@ -51,7 +52,7 @@ public record Slice(Part part, int from, int to, long seqNo) implements RowValue
     }
 
     @Override
-    public Codes codesFor(SharedField field, int[] rows, int count) {
+    public CodeReader codesFor(SharedField field, int[] rows, int count) {
         boolean dense = count >= Scan.RUN_ROWS / 2 && rows[count - 1] - rows[0] < CachedColumn.ROWS_PER_KEYWORD * count;
         return dense ? codes(field) : part.columns().get(field).codesForFew(to, count);
     }

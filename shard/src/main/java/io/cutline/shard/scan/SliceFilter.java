@@ -40,9 +40,15 @@ final class SliceFilter {
         RowTest[] tests = new RowTest[conditions.size()];
         int leader = tests.length == 0 ? -1 : 0;
         double leadersShare = Double.POSITIVE_INFINITY;
+        boolean hasList = false;
+        for (int i = 0; i < tests.length; i++) {
+            hasList |= conditions.get(i).isList();
+        }
         for (int i = 0; i < tests.length; i++) {
             Effort.step();
-            tests[i] = conditions.get(i).bind(slice, memory, scratch);
+            tests[i] = hasList && conditions.get(i) instanceof InRanges ranges
+                    ? ranges.bindBesideList(slice, scratch)
+                    : conditions.get(i).bind(slice, memory, scratch);
             if (tests[i] == null) {
                 return null;
             }
@@ -119,6 +125,12 @@ final class SliceFilter {
             }
         }
         return best;
+    }
+
+    void noteScanned() {
+        for (RowTest test : tests) {
+            test.noteScanned();
+        }
     }
 
     void noteVisited(long visited) {

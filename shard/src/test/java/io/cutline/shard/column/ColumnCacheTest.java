@@ -159,7 +159,7 @@ class ColumnCacheTest {
         first.beforeLoad = () -> {
             var _ = other.completeAsync(
                     () -> new CachedColumn(cache, field, second).codes(ROWS), Thread::startVirtualThread);
-            while (begun.get() == 0 && !cache.buildWithoutRoom.hasQueuedThreads()) {
+            while (begun.get() == 0 && !cache.builds.turn.hasQueuedThreads()) {
                 Thread.onSpinWait();
             }
             assertThat(begun).hasValue(0);

@@ -2,6 +2,9 @@ package io.cutline.shard.column;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutline.core.cpu.CpuScheduler;
+import io.cutline.core.cpu.Priority;
+import io.cutline.core.cpu.QueueDelay;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Type;
 import io.cutline.core.memory.MemoryPool;
@@ -11,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -71,6 +76,64 @@ class ColumnShortageTest {
         assertThat(loads).isEqualTo(SEGMENTS);
         assertThat(columns).anyMatch(CachedColumn::hasPostings);
         assertThat(cache.bytes()).isLessThanOrEqualTo(cache.budgetBytes());
+    }
+
+    @Test
+    void aShortageThatLastsDoesNotSortAgainEveryFewSeconds() {
+        lookUp();
+        sorts = 0;
+        for (int second = 0; second < 100; second++) {
+            lookUp();
+        }
+
+        assertThat(sorts).isZero();
+        assertThat(loads).isEqualTo(SEGMENTS);
+    }
+
+    @Test
+    void whatAScanHoldsStaysChargedUntilItEnds() {
+        CachedColumn held = columns.getFirst();
+        new ColumnPins().during(() -> {
+            Postings postings = held.postings(ROWS);
+            long bytes = held.bytes();
+            cache.chargeProjections(cache.budgetBytes());
+            for (int second = 0; second < 3; second++) {
+                cache.advance();
+                cache.tidy();
+            }
+
+            assertThat(held.bytes()).isEqualTo(bytes);
+            assertThat(held.postings(ROWS)).isSameAs(postings);
+            return true;
+        });
+        cache.advance();
+        cache.advance();
+        cache.tidy();
+
+        assertThat(held.bytes()).isZero();
+    }
+
+    @Test
+    void theDoorSeesThoseWhoWaitToBuildWhatHadNoRoom() {
+        AtomicLong nanos = new AtomicLong();
+        CpuScheduler cpu = new CpuScheduler(2, nanos::get);
+        CachedColumn column = columns.getFirst();
+        column.lose();
+        cache.builds.turn.lock();
+        CompletableFuture<?> scan =
+                CompletableFuture.runAsync(() -> column.postings(ROWS), cpu.executor(Priority.NORMAL));
+        try {
+            while (!cache.builds.turn.hasQueuedThreads()) {
+                Thread.onSpinWait();
+            }
+            nanos.addAndGet(1_000_000_000);
+
+            assertThat(cpu.delay().heavyNanos()).isEqualTo(1_000_000_000);
+        } finally {
+            cache.builds.turn.unlock();
+        }
+        scan.join();
+        assertThat(cpu.delay()).isEqualTo(QueueDelay.NONE);
     }
 
     @Test

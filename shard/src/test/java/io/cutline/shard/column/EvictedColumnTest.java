@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
-/** Scans hold a large segment's arrays after the cache has stopped counting them, so they must all hold the same. */
+/** A scan holds a large segment's codes between two pages, when it has no pin, so all scans must hold the same. */
 class EvictedColumnTest {
     private static final int ROWS = 1 << 18;
 
@@ -23,13 +23,11 @@ class EvictedColumnTest {
     @Test
     void aScanTakesOverWhatAnotherStillHoldsAndTheCacheCountsItAgain() {
         Codes codes = column.codes(ROWS);
-        Postings postings = column.postings(ROWS);
         long bytes = column.bytes();
         for (int scan = 0; scan < 3; scan++) {
             column.evict();
             assertThat(column.bytes()).isZero();
 
-            assertThat(column.postings(ROWS)).isSameAs(postings);
             assertThat(column.codes(ROWS)).isSameAs(codes);
             assertThat(column.bytes()).isEqualTo(bytes);
         }

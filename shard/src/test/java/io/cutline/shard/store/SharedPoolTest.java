@@ -74,7 +74,7 @@ class SharedPoolTest {
             outside.record(outside.guaranteedBytes());
 
             int columns = 0;
-            while (one.store.columns().vacateOffHeap(1)) {
+            while (one.store.columns().offHeap().vacate(1)) {
                 columns++;
             }
 
