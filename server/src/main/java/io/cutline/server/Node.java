@@ -25,6 +25,7 @@ import io.cutline.server.http.Router;
 import io.cutline.server.net.Budget;
 import io.cutline.server.net.Ports;
 import io.cutline.server.pg.PgProtocol;
+import io.cutline.server.reshape.AliasWarmer;
 import io.cutline.server.reshape.Reshapes;
 import io.cutline.server.rest.AliasEndpoints;
 import io.cutline.server.rest.BulkEndpoint;
@@ -265,7 +266,7 @@ public final class Node implements AutoCloseable {
         new ReshapeEndpoints(cluster.catalog(), reshapes, namedCuts).addTo(router);
         new TemplateEndpoints(cluster.catalog(), cluster.admin()).addTo(router);
         new SnapshotEndpoints(snapshots).addTo(router);
-        new AliasEndpoints(cluster.catalog(), cluster.admin(), cuts).addTo(router);
+        new AliasEndpoints(cluster.catalog(), cluster.admin(), cuts, new AliasWarmer(cluster, sessions)).addTo(router);
         var ingest = new Ingest(cluster.catalog(), cluster.documents(), cluster.admin(), IndexDefinition::fromTemplates)
                 .sharing(writerShares);
         var documents = new DocumentEndpoints(cluster.catalog(), cluster.documents(), ingest, cuts);

@@ -23,6 +23,7 @@ import io.cutline.server.http.Json;
 import io.cutline.server.http.Reply;
 import io.cutline.server.http.Request;
 import io.cutline.server.http.Router;
+import io.cutline.server.reshape.AliasWarmer;
 import io.cutline.server.security.AuditLog;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,8 +41,10 @@ public final class AliasEndpoints {
     private final MetadataView catalog;
     private final Admin admin;
     private final CutService cuts;
+    private final AliasWarmer warmer;
 
-    public AliasEndpoints(MetadataView catalog, Admin admin, CutService cuts) {
+    public AliasEndpoints(MetadataView catalog, Admin admin, CutService cuts, AliasWarmer warmer) {
+        this.warmer = warmer;
         this.cuts = cuts;
         this.catalog = catalog;
         this.admin = admin;
@@ -125,6 +128,7 @@ public final class AliasEndpoints {
         if (changes.isEmpty()) {
             throw ErrorCode.BAD_REQUEST.error("[actions] must list an add or a remove");
         }
+        warmer.warm(changes, request.param("timeout").map(time -> TimeValue.parse("timeout", time)));
         Reply reply = change(request.flag(IF_UNUSED), changes);
         if (request.body().length > AuditLog.MOST_BYTES_OF_A_MEMBER) {
             changes.stream()

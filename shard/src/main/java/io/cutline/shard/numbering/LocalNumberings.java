@@ -325,6 +325,13 @@ public final class LocalNumberings implements Numberings {
                 .isPresent();
     }
 
+    @Override
+    public boolean isNumbering(UUID index) {
+        return renewals.values().stream()
+                .anyMatch(
+                        renewal -> renewal.shard().shard().settings().index().equals(index) && renewal.isFirstToCome());
+    }
+
     private static Extent extentOf(NumberedReader reader) {
         try (reader) {
             return reader.extent();

@@ -55,6 +55,9 @@ public interface Numberings {
      */
     boolean isWorthAwaiting(ShardReader reader, Column key, int shards);
 
+    /** Whether scans of an index have asked for numbers, and the first of those are still on their way here. */
+    boolean isNumbering(UUID index);
+
     /** The keys from one number up to another. It stops at the newest number, and at about two megabytes. */
     Optional<KeysByNumber> spell(Shard shard, NumberingName name, int from, int to);
 

@@ -140,6 +140,16 @@ final class Renewal {
         return possible;
     }
 
+    /** Whether its first epoch is being prepared, or is likely to be proposed. */
+    boolean isFirstToCome() {
+        List<LocalEpoch> epochs = shard.of(key);
+        return epochs.isEmpty()
+                ? (hasTried || scans.get() >= scansToRepay())
+                        && shard.couldSort()
+                        && room.tick() - firstAskedAtTick <= MOST_AWAITED_TICKS
+                : epochs.size() == 1 && epochs.getFirst().isAwaited();
+    }
+
     /** The oldest cut that a scan is still waiting at, and whose rows its query's lease therefore keeps. */
     private Optional<Long> oldestAwaited() {
         awaitedAtTicks.values().removeIf(tick -> room.tick() - tick > 1);

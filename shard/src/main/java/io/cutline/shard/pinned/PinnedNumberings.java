@@ -51,6 +51,11 @@ record PinnedNumberings(LocalPinnedJoins node, UUID pin) implements Numberings {
     }
 
     @Override
+    public boolean isNumbering(UUID index) {
+        return false;
+    }
+
+    @Override
     public boolean isWorthAwaiting(ShardReader reader, Column key, int shards) {
         return false;
     }
