@@ -211,6 +211,7 @@ final class Explanation {
                 // The choice may take a sample, which a query that has ended cannot.
                 if (reports.isEmpty()
                         && scans.numbered(physicalPlan, pipeline)
+                                .or(() -> scans.numberedIfTotalled(physicalPlan, pipeline))
                                 .filter(join -> join.numbers(key.table()))
                                 .isPresent()) {
                     yield "as numbers, or while there is no join index " + exact;

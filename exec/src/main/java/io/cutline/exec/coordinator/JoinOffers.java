@@ -16,7 +16,7 @@ import java.util.function.Consumer;
 
 /** Gives one pipeline's strategy for each {@link JoinMethod} that can run it and is likely to pay. */
 final class JoinOffers {
-    private record Ways(Optional<TopGroups> top, Optional<NumberedJoin> numbered) {}
+    private record Ways(Optional<TopGroups> top, Optional<NumberedJoin> numbered, Optional<NumberedJoin> totalled) {}
 
     private final PipelineRunner runner;
     private final Pipeline pipeline;
@@ -26,6 +26,7 @@ final class JoinOffers {
     private final Context context;
     private final Optional<TopGroups> top;
     private final Optional<NumberedJoin> numbered;
+    private final Optional<NumberedJoin> totalled;
 
     JoinOffers(PipelineRunner runner, Pipeline pipeline, Scans.Reader reader) {
         this.runner = runner;
@@ -34,12 +35,18 @@ final class JoinOffers {
         plan = runner.plan();
         scans = runner.scans();
         context = runner.context();
-        Ways ways = scans.choose(
-                plan,
-                pipeline,
-                () -> new Ways(TopGroups.of(plan, pipeline, scans.isForced()), scans.numbered(plan, pipeline)));
+        Ways ways = scans.choose(plan, pipeline, this::findWays);
         top = ways.top;
         numbered = ways.numbered;
+        totalled = ways.totalled;
+    }
+
+    private Ways findWays() {
+        Optional<NumberedJoin> join = scans.numbered(plan, pipeline);
+        return new Ways(
+                TopGroups.of(plan, pipeline, scans.isForced()),
+                join,
+                join.isEmpty() ? scans.numberedIfTotalled(plan, pipeline) : Optional.empty());
     }
 
     Optional<JoinStrategy> of(JoinMethod method) {
@@ -50,9 +57,10 @@ final class JoinOffers {
                         .flatMap(_ -> top)
                         .flatMap(groups -> groups.byNumbers(scans, runner.observer()));
             case BY_NUMBERS ->
-                numbered.map(join -> certain(
-                        attempt -> new NumberedJoinRun(join, pipeline, plan, attempt.numbered(), runner.observer())
-                                .answer(attempt.context(), attempt.out())));
+                numbered.map(join -> certain(attempt -> new NumberedJoinRun(
+                                        join, pipeline, plan, attempt.numbered(), runner.observer())
+                                .answer(attempt.context(), attempt.out())))
+                        .or(() -> totalled.map(this::byTotals));
             case TOP_GROUPS_BY_KEYS -> top.flatMap(groups -> groups.byKeys(scans, context));
             case DIVIDED ->
                 top.filter(TopGroups::groupsByKey).isPresent()
@@ -73,6 +81,15 @@ final class JoinOffers {
                         : Optional.empty();
             case BY_KEYS -> Optional.of(certain(attempt -> runner.runByKeys(pipeline, reader, attempt.out())));
         };
+    }
+
+    private JoinStrategy byTotals(NumberedJoin join) {
+        return attempt -> new NumberedJoinRun(join, pipeline, plan, attempt.numbered(), runner.observer())
+                        .answerByTotals(attempt.context(), attempt.out())
+                ? new JoinStrategy.Outcome.Done()
+                : new JoinStrategy.Outcome.Declined(
+                        JoinMethod.Premise.JOIN_INDEX,
+                        "A join went by its keys and not by numbers, since a key of both sides makes too many pairs");
     }
 
     private JoinStrategy divided(PartitionedJoin join) {

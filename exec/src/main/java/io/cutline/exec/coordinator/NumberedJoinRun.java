@@ -9,6 +9,7 @@ import io.cutline.exec.operator.Context;
 import io.cutline.exec.operator.HashBuilder;
 import io.cutline.exec.operator.Sink;
 import io.cutline.exec.task.ByNumbers;
+import io.cutline.exec.task.ScanAggregate;
 import io.cutline.exec.task.ScanReply;
 import io.cutline.plan.algebra.Lists;
 import io.cutline.plan.physical.BuildKey;
@@ -22,6 +23,7 @@ import io.cutline.plan.physical.ShardCursor;
 import io.cutline.plan.physical.StageSplit;
 import io.cutline.plan.physical.Step;
 import io.cutline.shard.join.IndexJoin;
+import io.cutline.shard.join.Totaller;
 import io.cutline.shard.numbering.NumberSet;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -86,6 +88,37 @@ final class NumberedJoinRun {
                 sieve().isPresent() ? List.of(selectDriver(numbered, observer, context)) : selectAll(context),
                 context,
                 out);
+    }
+
+    /** The same for one {@linkplain NumberedJoin#ofTotals of totals}. False, with nothing given, if workers would take each pair. */
+    boolean answerByTotals(Context outer, Sink out) {
+        Members members = selectAll(outer).getFirst();
+        if (members.values().rows() >= Totaller.MOST_TAGS) {
+            return false;
+        }
+        Map<Integer, HashBuilder> tables =
+                driver().steps().isEmpty() ? Map.of() : Map.of(driver().table(), table(driver(), members, outer));
+        Context context = outer.withTables(Maps.transformValues(tables, HashBuilder::table));
+        List<Step> steps = EarlyAggregate.byTag(join.steps(), context, scans, tables::containsKey);
+        boolean totals = beginsWithTotals(steps);
+        if (totals) {
+            scan(join.sides(), List.of(members), steps, context, out);
+        }
+        tables.values().forEach(HashBuilder::close);
+        return totals;
+    }
+
+    /** Whether they first total the scan's own columns, by the tag or by nothing. */
+    private boolean beginsWithTotals(List<Step> steps) {
+        int at = (int) steps.stream().takeWhile(Step.Project.class::isInstance).count();
+        int tag = join.scan().spec().output().indexOf(driver().column());
+        return at < steps.size()
+                && steps.get(at) instanceof Step.Aggregate aggregate
+                && ScanAggregate.of(steps.subList(0, at), aggregate.in(Step.Aggregate.Phase.PARTIAL))
+                        .map(ScanAggregate::request)
+                        .filter(request -> request.groupBy().orElse(tag) == tag
+                                && !request.summed().contains(tag))
+                        .isPresent();
     }
 
     /**

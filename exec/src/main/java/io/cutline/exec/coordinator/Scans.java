@@ -300,6 +300,11 @@ final class Scans implements PhysicalPlanner.Counts {
         return mayNumber() ? NumberedJoin.of(plan, pipeline, this) : Optional.empty();
     }
 
+    /** As {@link NumberedJoin#ofTotals}, for a pipeline that is not {@link #numbered}. */
+    Optional<NumberedJoin> numberedIfTotalled(PhysicalPlan plan, Pipeline pipeline) {
+        return mayNumber() ? NumberedJoin.ofTotals(plan, pipeline, this) : Optional.empty();
+    }
+
     KeySet.Receivers receiversOf(Pipeline.Scan scan) {
         return new KeySet.Receivers(
                 scan.estimate().map(Estimate::documents).orElse(0.0),

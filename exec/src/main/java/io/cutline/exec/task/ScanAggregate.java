@@ -8,6 +8,7 @@ import io.cutline.core.expr.AggregateCall;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Exprs;
 import io.cutline.plan.algebra.Lists;
+import io.cutline.plan.physical.NumberedJoin;
 import io.cutline.plan.physical.Step;
 import io.cutline.shard.join.Totaller;
 import java.util.ArrayList;
@@ -20,9 +21,9 @@ import java.util.OptionalInt;
  *
  * @param summedAt for each call, its position among the request's summed columns, or -1 if it counts rows
  */
-record ScanAggregate(Step.Aggregate step, Totaller.Request request, List<Integer> summedAt) {
+public record ScanAggregate(Step.Aggregate step, Totaller.Request request, List<Integer> summedAt) {
     /** @param before the steps between the scan and the aggregate */
-    static Optional<ScanAggregate> of(List<Step> before, Step.Aggregate step) {
+    public static Optional<ScanAggregate> of(List<Step> before, Step.Aggregate step) {
         OptionalInt groupBy = step.groupBy().isEmpty()
                 ? OptionalInt.empty()
                 : OptionalInt.of(sourceOf(step.groupBy().getFirst(), before));
@@ -52,12 +53,7 @@ record ScanAggregate(Step.Aggregate step, Totaller.Request request, List<Integer
     }
 
     private static boolean isTotal(AggregateCall call, List<Type> types) {
-        return List.of(AggregateCall.Kind.COUNT, AggregateCall.Kind.SUM, AggregateCall.Kind.AVG)
-                        .contains(call.kind())
-                && !call.distinct()
-                && !call.merges()
-                && call.filter() < 0
-                && call.args().size() <= 1
+        return NumberedJoin.isTotal(call)
                 && Lists.all(call.args(), column -> types.get(column).isInteger());
     }
 

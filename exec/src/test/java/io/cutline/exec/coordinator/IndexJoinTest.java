@@ -131,6 +131,35 @@ class IndexJoinTest {
         }
     }
 
+    /** Workers can total by nothing, and not by a column of the orders. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aKeyThatIsHotOnBothSidesGoesByNumbersOnlyWhereItsRowsAreTotalledOnce(boolean totals) throws IOException {
+        int sharing = 600;
+        cluster = new TestCluster(
+                folder,
+                TestCluster.SETTINGS.with(KeyNumbering.AUTO),
+                ProjectionMode.ON,
+                (_, store) -> new Declining(store.joinIndices()));
+        load("suppliers", SUPPLIERS, number -> number < sharing ? 7 : number);
+        load("orders", ORDERS, number -> number < HOT_ORDERS ? 7 : sharing + number % (SUPPLIERS - sharing));
+        long pairs = (long) sharing * HOT_ORDERS
+                + IntStream.range(HOT_ORDERS, ORDERS)
+                        .filter(number -> sharing + number % (SUPPLIERS - sharing) < WANTED)
+                        .count();
+        Plan counts = new Plan.Aggregate(
+                join(Kind.INNER, ALL_ORDERS, WANTED_KEYS), totals ? List.of() : List.of(1), List.of(Plans.COUNT));
+
+        try (Execution execution = cluster.start("n3", counts)) {
+            assertThat(TestCluster.rows(execution).stream()
+                            .mapToLong(row -> (Long) row.getLast())
+                            .sum())
+                    .isEqualTo(pairs);
+            assertThat(String.join("\n", execution.analysis()).contains("joined by a join index"))
+                    .isEqualTo(totals);
+        }
+    }
+
     @Test
     void aKeyTakesLessThanAByteEachWayThoughThereAreMoreThanTheCap() throws IOException {
         start(TestCluster.SETTINGS);

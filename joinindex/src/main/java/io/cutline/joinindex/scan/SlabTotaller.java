@@ -38,9 +38,6 @@ final class SlabTotaller implements Totaller, SlabScan.Matches {
         KEY
     }
 
-    /** More groups would not stay in the CPU's cache. */
-    private static final int MOST_TAGS = 1 << 15;
-
     private final SlabScan scan;
     private final List<List<SlabScan.Work>> morsels;
     private final Tally tally;

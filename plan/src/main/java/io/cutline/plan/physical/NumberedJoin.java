@@ -1,6 +1,7 @@
 package io.cutline.plan.physical;
 
 import io.cutline.core.data.Column;
+import io.cutline.core.expr.AggregateCall;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Exprs;
 import io.cutline.plan.algebra.Lists;
@@ -14,6 +15,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -88,29 +90,67 @@ public record NumberedJoin(
 
     /** Empty unless that is possible, and likely to pay. */
     public static Optional<NumberedJoin> of(PhysicalPlan plan, Pipeline pipeline, PhysicalPlanner.Counts facts) {
-        return of(plan, pipeline, facts, MOST_SIDES);
+        return of(plan, pipeline, facts, MOST_SIDES, (side, scan) -> makesFewPairs(side, scan, facts));
     }
 
     /** The same, with the other tables left as they are. */
     public static Optional<NumberedJoin> ofOneSide(PhysicalPlan plan, Pipeline pipeline, PhysicalPlanner.Counts facts) {
-        return of(plan, pipeline, facts, 1);
+        return of(plan, pipeline, facts, 1, (side, scan) -> makesFewPairs(side, scan, facts));
+    }
+
+    /**
+     * One of one side, however many pairs its hot keys make, that only counts and sums. A join index totals such a key's rows once. Whoever
+     * runs it must see that its workers will, since they would otherwise give every pair.
+     */
+    public static Optional<NumberedJoin> ofTotals(PhysicalPlan plan, Pipeline pipeline, PhysicalPlanner.Counts facts) {
+        boolean totals = pipeline.steps().stream()
+                .filter(Step.Aggregate.class::isInstance)
+                .limit(1)
+                .anyMatch(step -> Lists.all(((Step.Aggregate) step).calls(), NumberedJoin::isTotal));
+        return !totals
+                ? Optional.empty()
+                : of(plan, pipeline, facts, 1, (side, _) -> isNearlyUnique(side.origin, side.key(), facts))
+                        .filter(join -> join.existence.isEmpty()
+                                && Lists.all(
+                                        join.sides,
+                                        side -> side.match() == IndexJoin.Match.PAIRS
+                                                && !side.spelled()
+                                                && !side.byPlace()));
+    }
+
+    /** Whether a join index can compute it as it scans, given integers. */
+    public static boolean isTotal(AggregateCall call) {
+        return List.of(AggregateCall.Kind.COUNT, AggregateCall.Kind.SUM, AggregateCall.Kind.AVG)
+                        .contains(call.kind())
+                && !call.distinct()
+                && !call.merges()
+                && call.filter() < 0
+                && call.args().size() <= 1;
     }
 
     private static Optional<NumberedJoin> of(
-            PhysicalPlan plan, Pipeline pipeline, PhysicalPlanner.Counts facts, int mostSides) {
+            PhysicalPlan plan,
+            Pipeline pipeline,
+            PhysicalPlanner.Counts facts,
+            int mostSides,
+            BiPredicate<Candidate, Pipeline.Scan> mayDrive) {
         if (!(pipeline.source() instanceof Pipeline.Scan scan) || scan.keys().isEmpty() || !isWhole(scan, facts)) {
             return Optional.empty();
         }
-        return onSingleKeys(plan, pipeline, facts, mostSides)
+        return onSingleKeys(plan, pipeline, facts, mostSides, mayDrive)
                 .or(() -> CompositeKey.narrowings(plan, pipeline)
-                        .flatMap(one -> onSingleKeys(one.plan(), one.pipeline(), facts, mostSides)
+                        .flatMap(one -> onSingleKeys(one.plan(), one.pipeline(), facts, mostSides, mayDrive)
                                 .filter(join -> join.numbers(one.table()))
                                 .stream())
                         .findFirst());
     }
 
     private static Optional<NumberedJoin> onSingleKeys(
-            PhysicalPlan plan, Pipeline pipeline, PhysicalPlanner.Counts facts, int mostSides) {
+            PhysicalPlan plan,
+            Pipeline pipeline,
+            PhysicalPlanner.Counts facts,
+            int mostSides,
+            BiPredicate<Candidate, Pipeline.Scan> mayDrive) {
         var scan = (Pipeline.Scan) pipeline.source();
         List<Step> steps = pipeline.steps();
         List<Candidate> possible = IntStream.range(0, Math.min(steps.size(), MOST_STEPS_BEFORE))
@@ -133,7 +173,7 @@ public record NumberedJoin(
                         facts.isForced() || (side.rows >= Costs.LOOKED_UP_KEYS && makesFewPairs(side, scan, facts)))
                 .limit(mostSides - 1L)
                 .forEach(chosen::add);
-        return facts.isForced() || pays(plan, scan, chosen, facts)
+        return facts.isForced() || (pays(plan, scan, chosen) && mayDrive.test(driver.get(), scan))
                 ? new TagRewrite(plan, scan, steps, streams).joining(chosen)
                 : Optional.empty();
     }
@@ -180,13 +220,11 @@ public record NumberedJoin(
     }
 
     /** Where another table's keys find fewer rows, those should drive. */
-    private static boolean pays(
-            PhysicalPlan plan, Pipeline.Scan scan, List<Candidate> chosen, PhysicalPlanner.Counts facts) {
+    private static boolean pays(PhysicalPlan plan, Pipeline.Scan scan, List<Candidate> chosen) {
         Candidate driver = chosen.getFirst();
         double share = share(plan, driver.probe.table());
         return (chosen.size() > 1 || driver.rows >= Costs.NUMBERED_KEYS)
-                && scan.keys().stream().allMatch(key -> share(plan, key.table()) >= share)
-                && makesFewPairs(driver, scan, facts);
+                && scan.keys().stream().allMatch(key -> share(plan, key.table()) >= share);
     }
 
     private static boolean isNearlyUnique(Pipeline.Scan origin, Column key, PhysicalPlanner.Counts facts) {

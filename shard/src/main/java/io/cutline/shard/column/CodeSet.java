@@ -83,6 +83,9 @@ public final class CodeSet {
         for (int first = from; first < to; first += read.length) {
             int some = Math.min(read.length, to - first);
             column.readFrom(first, some, read);
+            if (codes.length == 1 && !hasOnlyCode(read, some)) {
+                continue;
+            }
             for (int i = 0; i < some; i++) {
                 rows[count] = first + i;
                 count += hasBit(read[i]) ? 1 : 0;
@@ -99,6 +102,16 @@ public final class CodeSet {
             }
         }
         return kept;
+    }
+
+    /** A look-up without postings finds its key in few runs of rows, and the compiler makes vectors of this. */
+    private boolean hasOnlyCode(long[] read, int count) {
+        long equal = 0;
+        for (int i = 0; i < count; i++) {
+            long difference = read[i] ^ min;
+            equal |= (difference - 1) & ~difference;
+        }
+        return equal < 0;
     }
 
     /** Whether no two codes of the set and the column together share their low bits. */

@@ -7,6 +7,9 @@ import java.util.OptionalInt;
 
 /** Counts and sums the rows that {@link Morsels#scan} would give, which costs far less than giving them. For one thread at a time. */
 public interface Totaller {
+    /** It groups by fewer tags than this. */
+    int MOST_TAGS = 1 << 15;
+
     /**
      * Both name positions in the scan's output.
      *

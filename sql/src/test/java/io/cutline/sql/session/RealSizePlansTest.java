@@ -200,6 +200,7 @@ class RealSizePlansTest {
                 counts.plan(compile("SELECT s.category, max(o.amount_cents)" + JOIN + "WHERE" + CHOSEN + "GROUP BY 1"));
 
         assertThat(NumberedJoin.of(plan, plan.answer(), counts).isPresent()).isEqualTo(byNumbers);
+        assertThat(NumberedJoin.ofTotals(plan, plan.answer(), counts)).isEmpty();
     }
 
     @ParameterizedTest
