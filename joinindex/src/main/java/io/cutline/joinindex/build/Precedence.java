@@ -24,9 +24,6 @@ record Precedence(
     /** A projection that takes less than one part in this many of a pool is not worth dropping for its room. */
     private static final int EVICTED_SHARE = 64;
 
-    private static final int HEAP_SHARE = 3;
-    static final int TICKS_WITHOUT_HEAP = 60;
-
     /** While columns are short of room, a projection goes after so many idle ticks. */
     private static final int TICKS_IDLE_IN_SHORTAGE = 60;
 
@@ -40,7 +37,8 @@ record Precedence(
         if (demand.learner == null) {
             return isIdle || wanted.learner != null;
         }
-        boolean isReplaced = wanted.learner != null && (demand.isOrphan() || wanted.claim.supersedes(demand.claim));
+        boolean isReplaced =
+                wanted.learner != null && (demand.lending.isOrphan() || wanted.claim.supersedes(demand.claim));
         // A large one outlasts a pause of its joins. One without rows is weighed against it where room is granted.
         return demand.isLarge() ? isReplaced && wanted.isLarge() && wanted.hasRows() : isIdle || isReplaced;
     }
@@ -100,29 +98,8 @@ record Precedence(
                 || joined.stream().anyMatch(demand -> demand.reads(field) && !demand.learner.isFull());
     }
 
-    /** No query can take their heap back. So all but the large join indices share a part of it, and beyond that the idlest go. Says whether a join index did. */
-    boolean boundHeap() {
-        record Held(ProjectionDemand demand, long idleTicks, long bytes) {}
-        List<Held> all = Stream.concat(joined.stream().filter(index -> !index.isLarge()), plain.stream())
-                .map(demand -> new Held(demand, demand.idleTicks(), demand.heapBytes()))
-                .filter(held -> held.bytes() > 0)
-                .sorted(Comparator.comparingLong(Held::idleTicks))
-                .toList();
-        long bytes = 0;
-        boolean crowded = false;
-        for (Held held : all) {
-            if (bytes == 0 || bytes + held.bytes() <= workshop.cache().budgetBytes() / HEAP_SHARE) {
-                bytes += held.bytes();
-            } else if (held.demand().learner == null) {
-                held.demand().keeper.rest(TICKS_WITHOUT_HEAP);
-                held.demand().drop();
-            } else {
-                held.demand().forget();
-                learners.remove(held.demand().learner);
-                held.demand().key.learntAt(workshop.tick(), 0);
-                crowded = true;
-            }
-        }
+    /** Tells the cache what the large join indices need of its memory. */
+    private void reserveRoom() {
         workshop.cache()
                 .offHeap()
                 .leave(joined.stream()
@@ -134,7 +111,6 @@ record Precedence(
         if (workshop.cache().noteJoinIndices(joined.stream().anyMatch(ProjectionDemand::isLarge))) {
             workshop.cache().replaceLargestDictionary(field -> !isJoined(field));
         }
-        return crowded;
     }
 
     /** Whether the columns that scans lack matter more. The join index that was last in use stays, as over a quiet night. */
@@ -149,6 +125,7 @@ record Precedence(
 
     /** About once a second. */
     void maintain() {
+        reserveRoom();
         learners.stream()
                 .filter(learner -> !learner.isFull() && learner.ids().dictionary() != null)
                 .forEach(this::makeRoomFor);

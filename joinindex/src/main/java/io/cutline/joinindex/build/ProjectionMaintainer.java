@@ -427,7 +427,9 @@ final class ProjectionMaintainer {
     /** What it is yet to take of native memory, to be built and to rewrite its slabs. */
     long bytesToCome() {
         long whole = bytesToBuild(Workshop.rowsOf(workshop.shardsOf(index, key)), wanted.columns());
-        return Math.max(0, whole - offHeapBytes()) + whole / REWRITTEN_SHARE;
+        return Math.max(0, whole - offHeapBytes())
+                + whole / REWRITTEN_SHARE
+                + projection().map(kept -> kept.slabs().bytesOfOutsizeSlab()).orElse(0L);
     }
 
     /** An empty one, for about so many rows. */

@@ -66,6 +66,7 @@ public final class Projections implements AutoCloseable {
     private final Workshop workshop;
     private final Precedence precedence;
     private final RoomGrants grants;
+    private final HeapShare heapShare;
     private final Map<SharedField, ProjectionDemand> plain = new ConcurrentHashMap<>();
     private final Map<Joint, ProjectionDemand> joined = new ConcurrentHashMap<>();
 
@@ -79,9 +80,6 @@ public final class Projections implements AutoCloseable {
     private volatile NumberSource source;
     private volatile Optional<SavedJoins> saved = Optional.empty();
     private volatile boolean closed;
-
-    /** Until then no further join index is begun, unless it is large. */
-    private volatile long crowdedUntilTick;
 
     private long learntBytes;
 
@@ -97,6 +95,7 @@ public final class Projections implements AutoCloseable {
             LongSupplier nanoTime) {
         workshop = new Workshop(mode, manyRows, cache, pool, shards, helper, builders, nanoTime);
         precedence = new Precedence(workshop, plain.values(), joined.values(), learners.values());
+        heapShare = new HeapShare(workshop, plain.values(), joined.values(), learners.values());
         grants = new RoomGrants(workshop, joined.values());
     }
 
@@ -205,7 +204,7 @@ public final class Projections implements AutoCloseable {
     }
 
     private boolean isCrowdedOut(UUID index, Joint joint) {
-        return workshop.tick() < crowdedUntilTick
+        return !heapShare.admits(index, joint.field().column(), joint.origin())
                 && !mode().isForced()
                 && !joined.containsKey(joint)
                 && Workshop.rowsOf(workshop.shardsOf(index)) < workshop.manyRows();
@@ -332,8 +331,8 @@ public final class Projections implements AutoCloseable {
     }
 
     private void findLender(ProjectionDemand demand) {
-        demand.shareRowsOf(joined.values().stream()
-                .filter(other -> !demand.hasRows() && !mode().isForced() && other.canLendTo(demand.learner))
+        demand.lending.shareRowsOf(joined.values().stream()
+                .filter(other -> !demand.hasRows() && !mode().isForced() && other.lending.canLendTo(demand.learner))
                 .findAny()
                 .orElse(null));
     }
@@ -403,7 +402,7 @@ public final class Projections implements AutoCloseable {
             joins.get(i).classes().ifPresent(all.get(i).follower()::notice);
         }
         demand.ask(need, all.subList(1, all.size()), 1);
-        ProjectionDemand owner = demand.owner();
+        ProjectionDemand owner = demand.lending.owner();
         if (!owner.equals(demand) && !demand.claim.isGranted()) {
             owner.ask(need, all.subList(1, all.size()), 1);
         }
@@ -420,7 +419,7 @@ public final class Projections implements AutoCloseable {
                         .projection()
                         .flatMap(kept -> kept.columnsFor(readers, need.fields()))
                         .isEmpty()) {
-            workshop.helper().execute(demand.claim.isGranted() ? demand::schedule : owner::schedule);
+            workshop.helper().execute(demand.claim.isGranted() ? demand.work::schedule : owner.work::schedule);
             return Optional.empty();
         }
         List<Learnt> learnt = new ArrayList<>();
@@ -490,7 +489,7 @@ public final class Projections implements AutoCloseable {
     public Optional<List<NumberSet>> locate(Origin origin, Vector keys) {
         return joined.values().stream()
                 .filter(demand -> demand.learner.origin().equals(origin))
-                .filter(demand -> demand.owner().hasRows())
+                .filter(demand -> demand.lending.owner().hasRows())
                 .flatMap(demand ->
                         demand.keeper.numbers().locate(() -> findOnIdleCores(keys, demand.learner.ids())).stream())
                 .findFirst();
@@ -549,9 +548,7 @@ public final class Projections implements AutoCloseable {
                 earlier.forget();
             }
         }
-        if (precedence.boundHeap()) {
-            crowdedUntilTick = workshop.tick() + Precedence.TICKS_WITHOUT_HEAP;
-        }
+        heapShare.enforce();
         precedence.maintain();
         maintainClaims();
         joined.values().removeIf(demand -> !demand.maintain());
@@ -565,7 +562,7 @@ public final class Projections implements AutoCloseable {
             for (ProjectionDemand demand : joined.values()) {
                 findLender(demand);
                 demand.reviewGrant(grants);
-                demand.inheritIfDue();
+                demand.lending.inheritIfDue();
             }
             claims.entrySet()
                     .removeIf(claim -> !joined.containsKey(claim.getKey())
@@ -577,7 +574,12 @@ public final class Projections implements AutoCloseable {
 
     private boolean isOrphan(KeyTranslator learner) {
         ProjectionDemand demand = joined.get(new Joint(learner.field(), learner.origin()));
-        return isDeleted(learner.origin()) && (demand == null || !demand.outlivesOrigin());
+        return isDeleted(learner.origin()) && (demand == null || !demand.lending.outlivesOrigin(isShared(demand)));
+    }
+
+    private boolean isShared(ProjectionDemand owner) {
+        return joined.values().stream()
+                .anyMatch(other -> !other.equals(owner) && other.lending.owner().equals(owner));
     }
 
     private boolean isDeleted(Origin origin) {

@@ -216,7 +216,7 @@ final class Restore implements AutoCloseable {
             ProjectionDemand demand = demands.get(position);
             Optional<SavedIndex.SlabFiles> rows = saved.joins().get(position).rows();
             Optional<Slabs> read = Optional.ofNullable(slabs.remove(position));
-            demand.start(
+            demand.work.start(
                     crew,
                     () -> read.ifPresent(
                             some -> demand.keeper.replace(catchUp(demand, some, rows.orElseThrow(), shards, crew))));

@@ -39,7 +39,7 @@ record RoomGrants(Workshop workshop, Collection<ProjectionDemand> joined) {
         }
         Optional<String> lack = lack(claim, rows, others, List.of());
         List<ProjectionDemand> superseded = others.stream()
-                .filter(other -> other.isOrphan() || claim.supersedes(other.claim))
+                .filter(other -> other.lending.isOrphan() || claim.supersedes(other.claim))
                 // It shares the rows of these, and will inherit them.
                 .filter(other -> !other.key.equals(claim.key) || !other.hasRows())
                 .toList();

@@ -90,7 +90,7 @@ final class Save implements AutoCloseable {
                 .filter(demand -> demand.keeper.projection().isPresent() || demand.isPending())
                 .toList();
         for (ProjectionDemand demand : demands) {
-            demand.alone(
+            demand.work.alone(
                     checkpoint,
                     () -> demand.keeper
                             .projection()

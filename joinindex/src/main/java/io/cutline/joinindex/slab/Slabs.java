@@ -609,9 +609,13 @@ public final class Slabs implements AutoCloseable {
      * that free is to have no sums on a full node. See {@code journal/sums-without-room.md}.
      */
     private long roomForSums() {
+        return cache.isShort() ? -1 : freeBytes() - pool.usedBytes() / SPARE_SHARE - bytesOfOutsizeSlab();
+    }
+
+    /** What it takes beyond the usual spare room to rewrite the largest slab, which a very busy key makes large. Columns must leave it too. */
+    public long bytesOfOutsizeSlab() {
         long largest = written().mapToLong(slab -> slab.run().bytes()).max().orElse(0);
-        long spare = Math.max(largest, pool.usedBytes() / SPARE_SHARE);
-        return cache.isShort() ? -1 : freeBytes() - spare;
+        return Math.max(0, largest - pool.usedBytes() / SPARE_SHARE);
     }
 
     public void dropSums() {

@@ -406,6 +406,37 @@ class JoinIndexTest {
         }
     }
 
+    /** As above. Both are joined all the time, and then only the one that has lost. */
+    @Test
+    void oneThatHasLostItsShareOfTheHeapIsNotBuiltAgainUntilItWouldStay() throws IOException {
+        try (JoinedShards node = new JoinedShards(root, 10 << 20, 1 << 26, Integer.MAX_VALUE)) {
+            PlainOrigin other =
+                    new PlainOrigin(OneShard.COLUMNS.get(1), 1, new SplittableRandom(2), () -> List.of("k1"));
+            node.store.joinIndices().learnFrom(PlainOrigin.all(List.of(node.origin, other)));
+            IntStream.range(0, 6000).forEach(n -> node.origin.add(n + "y".repeat(200)));
+            IntStream.range(0, 6000).forEach(n -> other.add(n + "y".repeat(200)));
+            node.put(0, 100, n -> "k" + n);
+            JoinCheck first = node.everything();
+            JoinCheck second = new JoinCheck(OneShard.spec(Expr.TRUE), other.draw(1, 1, IndexJoin.Match.PAIRS));
+            node.awaitAnswer(first);
+            node.pass(1);
+            node.awaitAnswer(second);
+            node.pass(1);
+
+            for (int seconds = 0; seconds < 200; seconds += 5) {
+                assertThat(node.answers(second)).isTrue();
+                assertThat(node.answers(first)).isFalse();
+                assertThat(node.store.joinIndices().states())
+                        .map(state -> state.origin().orElseThrow())
+                        .containsExactly(other.origin);
+                node.pass(5);
+            }
+
+            node.pass(60);
+            node.awaitAnswer(first);
+        }
+    }
+
     /** Writes, merges, new numbers, moves and epochs each have a thread, or share the clock's. */
     @Test
     void joinsAreRightBesideAWriterAndChangesOfEpoch() throws Exception {

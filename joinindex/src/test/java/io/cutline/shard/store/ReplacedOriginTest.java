@@ -115,6 +115,21 @@ class ReplacedOriginTest {
     }
 
     @Test
+    void rowsThatASuccessorSharesOutliveTheirOriginAfterAPauseInTheJoins() throws IOException {
+        try (JoinedShards node = built("node", roomForOne())) {
+            askFirst(node, joinWithSuccessor());
+            node.pass(400);
+            assertThat(ready(node)).containsExactly(node.origin.origin);
+
+            node.origin.delete();
+            node.pass(3);
+
+            assertThat(ready(node)).containsExactly(successor.origin);
+            assertThat(node.answers(joinWithSuccessor())).isTrue();
+        }
+    }
+
+    @Test
     void theyGoIfNoneDoes() throws IOException {
         try (JoinedShards node = built("node", ROOMY)) {
             node.origin.delete();
