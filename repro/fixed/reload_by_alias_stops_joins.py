@@ -1,8 +1,8 @@
 """A reload of the small side of a join by an alias stops the usual joins, on nodes that have room for one join index.
 
 On nodes with the real size's ratios of rows to memory, `suppliers` is an alias of `suppliers_1`. A second copy is restored as `suppliers_2`,
-and the alias moves to it while the usual mix runs. Joins may be slow or refused while their new join index is built. But no node may end
-(promises 8 and 9), and some minutes later the mix must be answered as it was before.
+and the alias moves to it while the usual mix runs. No node may end (promises 8 and 9), and the mix must be answered
+throughout.
 
 `control` restores the copy and does not move the alias. With `delete`, the old index is deleted as the alias moves.
 It takes about 10 minutes on 8 cores: see scale_model.py.
@@ -11,6 +11,7 @@ It takes about 10 minutes on 8 cores: see scale_model.py.
 import os
 import shutil
 import sys
+import threading
 import time
 
 from lib import PORT, SCRATCH, Cluster, brief, say, spawn
@@ -48,7 +49,10 @@ try:
         )
         c.warm()
         restore(c, "suppliers_2")
-        if "control" not in sys.argv:
+        moved = threading.Event()
+        if "control" in sys.argv:
+            moved.set()
+        else:
 
             def move() -> None:
                 time.sleep(12)
@@ -56,23 +60,29 @@ try:
                     {"remove": {"index": "suppliers_1", "alias": "suppliers"}},
                     {"add": {"index": "suppliers_2", "alias": "suppliers"}},
                 ]
-                say("the alias moves:", brief(c.call(0, "POST", "/_aliases", {"actions": actions})))
+                reply = c.call(0, "POST", "/_aliases", {"actions": actions}, 300)
+                say("the alias has moved:", brief(reply))
                 if "delete" in sys.argv:
                     say("the old index is deleted:", brief(c.call(0, "DELETE", "/suppliers_1")))
+                if reply[0] == 200:
+                    moved.set()
 
             spawn(move)
         shares = []
-        for _ in range(2 if "control" in sys.argv else 5):
+        for _ in range(5):
+            is_last = moved.is_set()
             if not c.out_of_heap():
-                shares.append(c.mix(40, 100)[0])
+                shares.append(c.mix(70, 100)[0])
                 c.show()
-            if len(shares) > 1 and shares[-1] > 0.95:
+            if is_last:
                 break
         if dead := c.out_of_heap():
             end(f"BUG: {dead} ran out of heap after the alias had moved", 1)
-        if shares[-1] < 0.9:
+        if not moved.is_set():
+            end("BUG: the alias did not move", 1)
+        if min(shares) < 0.95:
             end(
-                "BUG: after the alias had moved, these shares of the joins were answered in each 30 s: "
+                "BUG: as the alias moved, these shares of the joins were answered in each 60 s: "
                 + ", ".join(f"{s:.0%}" for s in shares),
                 1,
             )

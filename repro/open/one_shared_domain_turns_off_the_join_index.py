@@ -5,7 +5,8 @@ only for lack of room, for wide text, or at an old cut. Here 0.3% of the supplie
 so no answer changes. The node is then restarted. Its join index is ready, but no join uses it any more.
 
 It passes if the join takes less than four times the CPU that it took before. `control` gives each of those suppliers a domain of its own.
-With `both`, one order in a hundred has that domain too. Its rows could be totalled once, but the planner still sends the keys.
+With `both`, one order in a hundred has that domain too. Its rows are totalled once. With `max` as well, the join asks for the largest amount,
+which a join index does not total, so the keys are still sent.
 """
 
 import random
@@ -17,8 +18,9 @@ from lib.verdict import end
 
 SUPPLIERS, ORDERS, ADDED = 800_000, 3_000_000, 2_400
 COUNTRIES = ["DE", "FR", "US", "GB", "IT"]
-JOIN = """SELECT s.category, count(*), sum(o.amount) FROM orders o JOIN suppliers s ON o.domain = s.domain
-          WHERE s.country = '{}' AND s.rating >= 4 GROUP BY 1 ORDER BY 1"""
+AGGREGATE = "max" if "max" in sys.argv else "sum"
+JOIN = f"""SELECT s.category, count(*), {AGGREGATE}(o.amount) FROM orders o JOIN suppliers s ON o.domain = s.domain
+          WHERE s.country = '{{}}' AND s.rating >= 4 GROUP BY 1 ORDER BY 1"""
 dice = random.Random(1)
 
 

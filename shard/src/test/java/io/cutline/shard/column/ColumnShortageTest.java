@@ -119,10 +119,10 @@ class ColumnShortageTest {
         CpuScheduler cpu = new CpuScheduler(2, nanos::get);
         CachedColumn column = columns.getFirst();
         column.lose();
+        CompletableFuture<?> scan;
         cache.builds.turn.lock();
-        CompletableFuture<?> scan =
-                CompletableFuture.runAsync(() -> column.postings(ROWS), cpu.executor(Priority.NORMAL));
         try {
+            scan = CompletableFuture.runAsync(() -> column.postings(ROWS), cpu.executor(Priority.NORMAL));
             while (!cache.builds.turn.hasQueuedThreads()) {
                 Thread.onSpinWait();
             }
