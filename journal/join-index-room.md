@@ -41,4 +41,4 @@ A build that lacked room for one more column at first emptied only as many colum
 
 ## What is left
 
-The private fractions of the budget for columns stay, and scans do not pin the columns that they read. Admission still does not see the queue at `buildWithoutRoom`. An index that is built may still grow by columns at the cost of the cached ones.
+The private fractions of the budget for columns stay. [Columns that lack room](columns-without-room.md) have an entry of their own. An index that is built may still grow by columns at the cost of the cached ones.

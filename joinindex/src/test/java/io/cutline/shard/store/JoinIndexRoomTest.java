@@ -218,6 +218,33 @@ class JoinIndexRoomTest {
         assertThat(readiness.lackOfRoom(OneShard.INDEX, copy)).isEmpty();
     }
 
+    /** Running sums are made only in what is free beyond that room. */
+    @Test
+    void columnsLeaveRoomToRewriteASlabThatABusyKeyHasMadeLarge() throws IOException {
+        SplittableRandom random = new SplittableRandom(1);
+        for (int shard = 0; shard < 2; shard++) {
+            node.apply(
+                    shard,
+                    IntStream.range(0, 2 * ROWS)
+                            .mapToObj(n -> OneShard.document(
+                                    Long.toHexString(random.nextLong()), "k1", random.nextLong(100, Long.MAX_VALUE)))
+                            .toList());
+        }
+        work(40);
+        long indexBytes = node.store.joinIndices().states().getFirst().offHeapBytes();
+        var projections = pool.child(MemoryUse.PROJECTIONS);
+        var field = node.store.columns().field(new UUID(3, 3), new Column("amount", Type.BIGINT));
+        long columnBytes = 4L * SEGMENT_ROWS;
+        addColumns(8);
+        takeBytes(projections.allowanceBytes() - projections.usedBytes() - columnBytes - indexBytes / 3);
+        node.pass(1);
+        long before = node.store.columns().offHeapBytes();
+
+        new PartColumns(node.store.columns(), new Segment()).get(field).codes(SEGMENT_ROWS);
+
+        assertThat(node.store.columns().offHeapBytes()).isEqualTo(before);
+    }
+
     /** As if the first join index took so many seconds to build. */
     private static Tuning.Applied buildIn(int seconds) {
         return Tuning.apply(Tuning.of(Map.of("room_claim.rows_built_per_tick", 2 * ROWS / seconds), _ -> false));

@@ -4,11 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.core.expr.Expr;
 import io.cutline.core.knob.Tuning;
+import io.cutline.core.wire.Codec;
+import io.cutline.joinindex.build.SavedIndex;
+import io.cutline.joinindex.slab.Blobs;
 import io.cutline.shard.ScanSpec;
 import io.cutline.shard.Shard;
 import io.cutline.shard.Write;
 import io.cutline.shard.join.IndexJoin;
+import io.cutline.shard.join.ProjectionState;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -173,6 +178,44 @@ class SavedJoinIndexTest {
             start(node);
 
             assertThat(node.answers(node.everything())).isTrue();
+        }
+    }
+
+    @Test
+    void oneWithoutSavedRowsThatFirstAwaitsItsClassesIsBuiltWithoutAJoin() throws IOException {
+        try (JoinedShards node = saved()) {
+            stop(node);
+            saveClassesAndNoRows(node.savedFiles().getFirst().getParent());
+
+            start(node);
+            assertThat(node.store.joinIndices().states())
+                    .map(ProjectionState::stage)
+                    .containsExactly(ProjectionState.Stage.LEARNING);
+            // This origin has no classes, so it gives up on them.
+            node.pass(70);
+
+            assertThat(node.store.joinIndices().states())
+                    .map(ProjectionState::stage)
+                    .containsExactly(ProjectionState.Stage.READY);
+        }
+    }
+
+    private static void saveClassesAndNoRows(Path folder) throws IOException {
+        Codec<SavedIndex> codec = Codec.of(SavedIndex.class);
+        try (Blobs blobs = new Blobs(folder, () -> {})) {
+            SavedIndex old = codec.decode(blobs.readPublished("contents", Blobs::getBytes));
+            SavedIndex.Learnt keys = old.learnt().getFirst();
+            SavedIndex.Join join = old.joins().getFirst();
+            var classes = new SavedIndex.Classes(0, OneShard.COLUMNS.subList(2, 3));
+            byte[] contents = codec.encode(new SavedIndex(
+                    old.mark(),
+                    old.shards(),
+                    old.dictionaries(),
+                    List.of(new SavedIndex.Learnt(
+                            keys.column(), keys.origin(), keys.codes(), keys.numberings(), Optional.of(classes))),
+                    List.of(new SavedIndex.Join(
+                            join.driving(), join.links(), join.read(), join.filtered(), Optional.empty()))));
+            blobs.publish("contents", out -> blobs.put(MemorySegment.ofArray(contents), out));
         }
     }
 

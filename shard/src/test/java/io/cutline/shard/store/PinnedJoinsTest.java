@@ -262,6 +262,15 @@ class PinnedJoinsTest {
         assertThat(spellings).isEqualTo(tried);
     }
 
+    /** K31. At the real size the live join index fills the heap, and a named cut's could lie only there. */
+    @Test
+    void expectedToFailOneIsBuiltBesideALiveJoinIndexThatFillsTheHeap() throws IOException {
+        start(poolWith(1 << 26), 20_000);
+        store.columns().chargeProjections(store.columns().budgetBytes());
+
+        assertThat(join(orders, 50, 50, 2)).isEmpty();
+    }
+
     /** It answers with a few keys at a time. */
     private final class Speller implements NumberSource {
         @Override
