@@ -411,6 +411,12 @@ public record ClusterState(
                 Optional.of(deletedNames.orElse(DeletedNames.NONE).with(index)));
     }
 
+    /** The least epoch above all that any index has, or had when it was deleted. */
+    public int firstUnusedEpoch() {
+        int ofDeleted = deletedNames.map(DeletedNames::lastEpoch).orElse(-1);
+        return indices.values().stream().mapToInt(IndexInfo::lastEpoch).reduce(ofDeleted, Math::max) + 1;
+    }
+
     /** The least epoch in which a new index of this name has no term that a deleted one had. */
     public int firstEpochFor(String name) {
         return deletedNames

@@ -3,8 +3,10 @@ package io.cutline.metadata;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.data.Table;
+import io.cutline.core.wire.Added;
 import io.cutline.core.wire.Since;
 import io.cutline.core.wire.Tag;
+import io.cutline.core.wire.WireLevel;
 import io.cutline.metadata.Reshape.Progress;
 import io.cutline.metadata.Reshape.Stage;
 import java.util.List;
@@ -27,10 +29,19 @@ public sealed interface ReshapeChange {
      *
      * @param follower under the holder's name. It is given its own, and a later epoch if its line has had that one, and whatever the
      *     holder has gained since it was planned
+     * @param hasOwnEpoch whether it follows every other index, and not only its line. False below wire level 10
      */
     @Since(9)
     @Tag(0)
-    record Begin(IndexInfo follower, Reshape.Terms terms, boolean switches) implements ReshapeChange {
+    record Begin(
+            IndexInfo follower,
+            Reshape.Terms terms,
+            boolean switches,
+            @Since(10) @Added(tag = 0) boolean hasOwnEpoch) implements ReshapeChange {
+        public Begin(IndexInfo follower, Reshape.Terms terms, boolean switches) {
+            this(follower, terms, switches, WireLevel.allows(10));
+        }
+
         @Override
         public ClusterState applyTo(ClusterState state) {
             IndexInfo holder = holderIn(state, follower.name(), terms.original());
@@ -50,7 +61,7 @@ public sealed interface ReshapeChange {
             IndexInfo listed =
                     terms.changedFields().isPresent() ? FollowerDefinition.of(holder, follower, terms) : follower;
             Tenure tenure = holder.tenureSoFar();
-            int epoch = Math.max(tenure.lastEpoch() + 1, follower.epoch());
+            int epoch = Math.max(hasOwnEpoch ? state.firstUnusedEpoch() : tenure.lastEpoch() + 1, follower.epoch());
             Reshape begun = new Reshape(
                     terms,
                     nextTurn(state),

@@ -111,7 +111,7 @@ public final class Adoptions {
     private Command create(IndexInfo unplaced, ClusterState state) {
         IndexInfo index = unplaced.withGroups(parts.node().admin().place(state, unplaced.settings()));
         IndexRules.checkRoomForGroups(state, index);
-        return new Command.CreateIndex(FirstEpochs.plan(index, state));
+        return FirstEpochs.create(index, state);
     }
 
     /** As {@link Restore#await}. */

@@ -153,7 +153,7 @@ public final class Restore {
                     .withRowsOfEpoch(source.lastEpoch())
                     .restoredFrom(source.restoring());
             ClusterState without = plan.state;
-            plan.add(new Command.CreateIndex(FirstEpochs.plan(index, without)));
+            plan.add(FirstEpochs.create(index, without));
             IndexRules.checkRoomForGroups(without, index);
             indices.add(index);
         });

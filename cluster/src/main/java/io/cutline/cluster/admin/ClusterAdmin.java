@@ -91,7 +91,7 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
             if (state.index(name).isEmpty()) {
                 IndexRules.checkRoomForGroups(state, index);
             }
-            long version = change(new Command.CreateIndex(FirstEpochs.plan(index, state)));
+            long version = change(FirstEpochs.create(index, state));
             if (!aliases.isEmpty()) {
                 metadata.spreadToLeased(version).get();
             }

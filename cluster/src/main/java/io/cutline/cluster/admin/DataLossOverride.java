@@ -1,6 +1,7 @@
 package io.cutline.cluster.admin;
 
 import io.cutline.cluster.meta.Command;
+import io.cutline.cluster.meta.FirstEpochs;
 import io.cutline.cluster.meta.MetadataClient;
 import io.cutline.cluster.recovery.ReplicaCalls;
 import io.cutline.core.ErrorCode;
@@ -79,7 +80,10 @@ record DataLossOverride(
                 .toList();
         // A leader that has lost its majority during the survey is sent nothing, for its log would keep it.
         metadata.syncPatiently().get();
-        return new Loss(new Command.AcceptLoss(name, changes, absent), survey, surveyedNanos);
+        return new Loss(
+                FirstEpochs.accept(new Command.AcceptLoss(name, changes, absent), survey.state()),
+                survey,
+                surveyedNanos);
     }
 
     /** A node that is starting, or crossing from another history, is listed as down and takes no call by name. It is not gone. */

@@ -1,6 +1,7 @@
 package io.cutline.cluster.data;
 
 import io.cutline.cluster.disk.ReplicaFolder;
+import io.cutline.cluster.meta.FirstEpochs;
 import io.cutline.cluster.witness.PeerWitnesses;
 import io.cutline.cluster.witness.Testimony;
 import io.cutline.cluster.witness.Verdicts;
@@ -123,8 +124,9 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
         GroupMachine machine = new GroupMachine(folder, group, opener(index, group, failed), timeline, memory);
         try {
             Path log = ReplicaFolder.logIn(folder, group);
-            if (!group.started() && index.epoch() > 0) {
-                new ClosedLog(log, group.id()).skipToTerm(RaftReplica.firstTermOf(index.epoch()), machine.durable());
+            long startingTerm = FirstEpochs.startingTerm(index);
+            if (!group.started() && startingTerm > 0) {
+                new ClosedLog(log, group.id()).skipToTerm(startingTerm, machine.durable());
             }
             RaftReplica raft = raftHost.open(group.id(), log, group.members(), machine, failed);
             GroupLeader leader =

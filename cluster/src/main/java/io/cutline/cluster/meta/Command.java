@@ -102,15 +102,22 @@ public sealed interface Command {
         }
     }
 
+    /** @param hasOwnEpoch whether it follows every other index, and not only a deleted one of its name. False below wire level 10 */
     @Tag(4)
-    record CreateIndex(IndexInfo index) implements Command {
+    record CreateIndex(
+            IndexInfo index, @Since(10) @Added(tag = 0) boolean hasOwnEpoch) implements Command {
+        public CreateIndex(IndexInfo index) {
+            this(index, false);
+        }
+
         @Override
         public ClusterState applyTo(ClusterState state) {
             state.requireNoDeletion(index.name());
             if (state.index(index.name()).isPresent()) {
                 throw ErrorCode.INDEX_EXISTS.error("index [", index.name(), "] already exists");
             }
-            ClusterState next = state.withIndex(index.notBeforeEpoch(state.firstEpochFor(index.name())));
+            ClusterState next = state.withIndex(
+                    index.notBeforeEpoch(hasOwnEpoch ? state.firstUnusedEpoch() : state.firstEpochFor(index.name())));
             IndexRules.checkName(index.name());
             IndexRules.checkFields(index.mapping());
             IndexRules.checkRoom(next, index);
@@ -213,20 +220,26 @@ public sealed interface Command {
      * @param absent the nodes whose replicas are given up because they are down
      * @param freeze the one whose leases were waited out, if any replica is given up. While it stands the groups have acknowledged
      *     nothing, so this entry is harmless however late it is applied
+     * @param leastEpoch if above 0, the next epoch is at least this and follows every other index's. It is 0 below wire level 10
      */
     @Tag(8)
     record AcceptLoss(
             String index,
             List<GroupChange> changes,
             @Added(tag = 0) List<String> absent,
-            @Added(tag = 3) Optional<UUID> freeze)
+            @Added(tag = 3) Optional<UUID> freeze,
+            @Since(10) @Added(tag = 4) int leastEpoch)
             implements Command {
         public AcceptLoss(String index, List<GroupChange> changes, List<String> absent) {
-            this(index, changes, absent, Optional.empty());
+            this(index, changes, absent, Optional.empty(), 0);
+        }
+
+        AcceptLoss notBeforeEpoch(int least) {
+            return new AcceptLoss(index, changes, absent, freeze, least);
         }
 
         public AcceptLoss under(Fences.Freeze standing) {
-            return new AcceptLoss(index, changes, absent, Optional.of(standing.id()));
+            return new AcceptLoss(index, changes, absent, Optional.of(standing.id()), leastEpoch);
         }
 
         @Override
@@ -249,6 +262,9 @@ public sealed interface Command {
             // A loss of metadata may have forgotten epochs, which nodes still have cuts and views of.
             int epoch = Math.max(
                     old.tenureSoFar().lastEpoch() + 1, Era.of(state.version()).number());
+            if (leastEpoch > 0) {
+                epoch = Math.max(epoch, Math.max(leastEpoch, state.firstUnusedEpoch()));
+            }
             return state.withIndex(ReshapeChange.afterAcceptedLoss(old.inEpoch(epoch), state))
                     .withChanges(changes)
                     .withFences(state.fences().thawed(each -> each.index().equals(index)));

@@ -3,14 +3,14 @@ package io.cutline.cluster.meta;
 import io.cutline.core.knob.Knob;
 import io.cutline.core.wire.WireLevel;
 import io.cutline.metadata.ClusterState;
-import io.cutline.metadata.DeletedNames;
 import io.cutline.metadata.IndexInfo;
+import io.cutline.raft.RaftReplica;
 import java.security.SecureRandom;
 import java.time.Instant;
 
 /**
- * Chooses the epoch in which an index begins. A condition on a document names a number and a term, and no index. So one that takes another's
- * place must use none of its terms.
+ * Chooses the epoch in which an index begins or goes on. A condition on a document names a number and a term, and no index, and an alias or a
+ * restore may put any index in another's place. So no two use the same terms. The log's entry settles the epoch, since others may be planned at once.
  */
 public final class FirstEpochs {
     /** At 0 the wall clock counts as set back, which must change no answer. */
@@ -18,16 +18,28 @@ public final class FirstEpochs {
 
     private FirstEpochs() {}
 
-    /**
-     * The index as it is to be created. A restored one follows its source, which may have been in another cluster, and any other follows those
-     * that a loss of metadata has forgotten. {@link Command.CreateIndex} then puts it after a deleted index of its name.
-     */
-    public static IndexInfo plan(IndexInfo index, ClusterState state) {
+    /** A restored index also follows its source, which may have been in another cluster, and any other those that a loss of metadata has forgotten. */
+    public static Command.CreateIndex create(IndexInfo index, ClusterState state) {
         if (!WireLevel.allows(9)) {
-            return index;
+            return new Command.CreateIndex(index);
         }
-        return index.notBeforeEpoch(
-                index.isWhole() ? Era.of(state.version()).number() : above(index.lastEpoch(), state));
+        int least = index.isWhole() ? Era.of(state.version()).number() : above(index.lastEpoch(), state);
+        return new Command.CreateIndex(index.notBeforeEpoch(least), WireLevel.allows(10));
+    }
+
+    public static Command.AcceptLoss accept(Command.AcceptLoss loss, ClusterState state) {
+        return WireLevel.allows(10) ? loss.notBeforeEpoch(unused(state)) : loss;
+    }
+
+    /**
+     * The term before a new group's first election. Its place in the epoch goes by the index's uuid. That keeps apart, all but certainly, indices
+     * that the metadata cannot: those of different clusters, and those made below wire level 10. Half of the epoch is left for elections.
+     */
+    public static long startingTerm(IndexInfo index) {
+        long offset = WireLevel.allows(9)
+                ? Math.floorMod(index.uuid().hashCode(), RaftReplica.TERMS_SKIPPED_BY_FORCE / 2)
+                : 0;
+        return RaftReplica.firstTermOf(index.epoch()) + offset;
     }
 
     /** Above every epoch whose terms a row of the cluster may have. The clock also gets past those that the cluster has no record of. */
@@ -36,15 +48,7 @@ public final class FirstEpochs {
     }
 
     private static int above(int least, ClusterState state) {
-        int last = state.indices().values().stream()
-                .mapToInt(IndexInfo::lastEpoch)
-                .reduce(
-                        Math.max(
-                                least,
-                                state.deletedNames()
-                                        .map(DeletedNames::lastEpoch)
-                                        .orElse(0)),
-                        Math::max);
+        int last = Math.max(least, state.firstUnusedEpoch() - 1);
         return new Era(Math.max(last, Era.of(state.version()).number()))
                 .next(HEEDS_CLOCK.value() == 0 ? Instant.EPOCH : Instant.now(), new SecureRandom())
                 .number();

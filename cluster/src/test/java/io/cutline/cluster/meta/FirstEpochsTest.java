@@ -13,9 +13,10 @@ import io.cutline.metadata.Restoring;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** An index that takes another's place must use none of its terms. */
+/** Any index may take another's place, so it must use none of its terms. */
 class FirstEpochsTest {
     private static final List<String> HOSTS = List.of("a");
     private static final Restoring SNAPSHOT = new Restoring("r", "s", new UUID(0, 1), "sum", Optional.empty());
@@ -24,34 +25,55 @@ class FirstEpochsTest {
     private long made;
 
     @Test
-    void onlyANameThatWasDeletedBeginsInALaterEpoch() {
-        assertThat(create(index("t")).epoch()).isZero();
-        delete("t");
-        assertThat(create(index("other")).epoch()).isZero();
-        assertThat(create(index("t")).epoch()).isEqualTo(1);
-        apply(new Command.AcceptLoss("t", List.of(), List.of()));
-        delete("t");
-        assertThat(create(index("t")).epoch()).isEqualTo(3);
+    void noTwoIndicesShareAnEpochThoughTheyWerePlannedAtOnce() {
+        var first = FirstEpochs.create(index("first"), state);
+        var second = FirstEpochs.create(index("second"), state);
+        var again = FirstEpochs.create(index("second"), state);
+        apply(first);
+        apply(second);
+        assertThat(state.requireIndex("first").epoch()).isZero();
+        assertThat(state.requireIndex("second").epoch()).isEqualTo(1);
+        delete("second");
+        apply(again);
+        assertThat(state.requireIndex("second").epoch()).isEqualTo(2);
     }
 
     @Test
-    void soDoesOneThatWasMadeAndDeletedSinceThePlan() {
-        var late = new Command.CreateIndex(FirstEpochs.plan(index("t"), state));
-        create(index("t"));
+    void anAcceptedLossTakesNoOtherIndexsEpoch() {
+        create(index("first"));
+        Command.AcceptLoss loss = FirstEpochs.accept(new Command.AcceptLoss("first", List.of(), List.of()), state);
+        IndexInfo second = create(index("second").inEpoch(loss.leastEpoch()));
+        apply(loss);
+        assertThat(state.requireIndex("first").epoch()).isGreaterThan(second.epoch());
+    }
+
+    @Test
+    void indicesOfTwoClustersBeginAtDifferentTermsOfOneEpoch() {
+        assertThat(Stream.of(index("t").inEpoch(3), index("t").inEpoch(3)).map(FirstEpochs::startingTerm))
+                .doesNotHaveDuplicates()
+                .allMatch(term -> Era.of(term).number() == 3);
+    }
+
+    /** A voter that replays them must come to the epochs that the groups have. */
+    @Test
+    void entriesWithoutAnOwnEpochFollowOnlyADeletedName() {
+        assertThat(createAsBefore("t")).isZero();
         delete("t");
-        apply(late);
-        assertThat(state.requireIndex("t").epoch()).isEqualTo(1);
+        assertThat(createAsBefore("other")).isZero();
+        assertThat(createAsBefore("t")).isEqualTo(1);
+        apply(new Command.AcceptLoss("other", List.of(), List.of()));
+        assertThat(state.requireIndex("other").epoch()).isEqualTo(1);
     }
 
     @Test
     void noNameIsForgottenHoweverManyAreDeleted() {
         for (int i = 0; i < DeletedNames.MOST + 2; i++) {
-            create(index("t" + i));
+            createAsBefore("t" + i);
             delete("t" + i);
         }
         assertThat(state.deletedNames().orElseThrow().hashes()).hasSize(DeletedNames.MOST);
-        assertThat(create(index("t0")).epoch()).isPositive();
-        assertThat(create(index("t" + (DeletedNames.MOST + 1))).epoch()).isPositive();
+        assertThat(createAsBefore("t0")).isPositive();
+        assertThat(createAsBefore("t" + (DeletedNames.MOST + 1))).isPositive();
     }
 
     /** Its source's epoch is far ahead of the clock. */
@@ -87,8 +109,13 @@ class FirstEpochsTest {
     }
 
     private IndexInfo create(IndexInfo index) {
-        apply(new Command.CreateIndex(FirstEpochs.plan(index, state)));
+        apply(FirstEpochs.create(index, state));
         return state.requireIndex(index.name());
+    }
+
+    private int createAsBefore(String name) {
+        apply(new Command.CreateIndex(index(name)));
+        return state.requireIndex(name).epoch();
     }
 
     private void delete(String name) {
