@@ -32,7 +32,10 @@ final class Calls {
         record Answered(
                 byte[] message,
                 long appliedIndex,
-                @Since(10) @Added(tag = 0, skippable = true) boolean wantsSnapshot) implements AppendReply {}
+
+                @Since(value = 10, early = true) @Added(tag = 0, skippable = true)
+                boolean wantsSnapshot)
+                implements AppendReply {}
 
         @Tag(1)
         record Refused(RecoveryGate.Refusal refusal) implements AppendReply {}

@@ -10,11 +10,11 @@ import java.util.Optional;
  * @param samples newest first
  * @param durableIndex how far in the log a snapshot of it would reach
  */
-@Since(10)
+@Since(value = 10, early = true)
 public record Digests(List<Sample> samples, long durableIndex) {
     public static final Digests NONE = new Digests(List.of(), -1);
 
-    @Since(10)
+    @Since(value = 10, early = true)
     public record Sample(LogLineage.Mark entry, long digest) {}
 
     public Optional<LogLineage.Mark> newest() {

@@ -629,7 +629,8 @@ public final class Discovery implements AutoCloseable {
                 newcomers.count(thread.nanoTime()),
                 transport.level().inForce(),
                 transport.level().newest(),
-                guidesForCaller);
+                guidesForCaller,
+                transport.level().skipsNine());
     }
 
     @Override

@@ -21,6 +21,7 @@ import java.util.stream.Stream;
  * @param level the wire level in force for it
  * @param newestLevel the highest that its build knows, or 0 from 09c368c4 and before. It is sent at every level, since it is needed at the lowest
  * @param guides in an answer to one of a crowd, the nodes through which it can call the voters, with their addresses
+ * @param skipsNine see {@link io.cutline.core.wire.WireLevel#skipsNine}
  */
 record Hello(
         String name,
@@ -35,7 +36,10 @@ record Hello(
         @Added(tag = 8, skippable = true) int newcomers,
         @Added(tag = 20, skippable = true) int level,
         @Added(tag = 21, skippable = true) int newestLevel,
-        @Since(9) @Added(tag = 22, skippable = true) Map<String, String> guides) {
+        @Since(9) @Added(tag = 22, skippable = true) Map<String, String> guides,
+
+        @Since(value = 10, early = true) @Added(tag = 23, skippable = true)
+        boolean skipsNine) {
     boolean sharesHistoryWith(Roster other) {
         return roster.filter(other::sharesHistoryWith).isPresent();
     }

@@ -33,6 +33,10 @@ final class LevelFloor {
      * @param hasSeedOfOtherVersion whether a seed refuses this build's protocol, as those of formats 4 and 5 do
      */
     boolean admits(DiscoveryRound round, List<Hello> peers, boolean hasSeedOfOtherVersion, long nowNanos) {
+        // An empty folder has not seen the upgrade, and may yet be sent entries from before it.
+        if (round.self().roster().isEmpty() && peers.stream().anyMatch(Hello::skipsNine)) {
+            level.noteSkippingNine();
+        }
         peers.forEach(peer -> level.raiseTo(peer.level()));
         if (isReached() || round.cluster().isEmpty()) {
             return true;

@@ -376,6 +376,10 @@ public final class DataFolder implements RosterDisk, AutoCloseable {
     }
 
     private void writeRoster(Optional<Roster> roster) throws IOException {
+        if (level.skipsNine()) {
+            // A node that joins later has it from its peers.
+            Durable.mark(root.resolve(FROM_EIGHT), true);
+        }
         write(roster, level.inForce());
         stamp();
     }

@@ -6,7 +6,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.List;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.apache.lucene.util.IOConsumer;
 import org.apache.lucene.util.IOFunction;
 import org.apache.lucene.util.IOUtils;
@@ -124,6 +126,15 @@ public final class ReplicaFolder {
     /** Moves the replica to a place that nothing opens or deletes, and gives that place. */
     public Path keepAsForgotten() throws IOException {
         return moveInto(forgotten);
+    }
+
+    /** This group's replicas that {@link #keepAsForgotten} has moved. None if they cannot be listed. */
+    public List<ReplicaFolder> forgottenOnes() {
+        return Stream.ofNullable(forgotten.toFile().list())
+                .flatMap(Stream::of)
+                .filter(name -> name.startsWith(path.getFileName() + "-"))
+                .map(name -> new ReplicaFolder(forgotten.resolve(name), aside, forgotten, left, trash))
+                .toList();
     }
 
     Path moveInto(Path folder) throws IOException {

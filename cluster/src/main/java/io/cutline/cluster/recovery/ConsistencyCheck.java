@@ -2,7 +2,6 @@ package io.cutline.cluster.recovery;
 
 import io.cutline.cluster.data.Digests;
 import io.cutline.cluster.data.LogLineage;
-import io.cutline.core.wire.WireLevel;
 import io.cutline.metadata.GroupInfo;
 import java.time.Duration;
 import java.util.Collection;
@@ -34,6 +33,10 @@ final class ConsistencyCheck {
     private long dueNanos;
     private Optional<LogLineage.Mark> agreed = Optional.empty();
     private Optional<LogLineage.Mark> differed = Optional.empty();
+
+    /** For a replica that differed before this process began: how far each peer had then got, which is past that entry. */
+    private Optional<Map<String, Long>> recalled = Optional.empty();
+
     private int divergences;
     private long rebuildFromNanos;
     private volatile boolean isDisputed;
@@ -53,12 +56,27 @@ final class ConsistencyCheck {
         return CompletableFuture.completedFuture(new DigestVerdict.Unknown());
     }
 
+    /**
+     * Takes in what earlier processes have left on disk.
+     *
+     * @param kept how many replicas were set aside because they differed
+     * @param differs whether the present one was found to
+     */
+    void recall(int kept, boolean differs) {
+        divergences = kept;
+        if (differs) {
+            recalled = Optional.of(new HashMap<>());
+            beginPause();
+        }
+    }
+
     /** For files that have just been opened. What was found of earlier ones does not bind them. */
     void begin() {
         underWay = unknown();
         dueNanos = nanoTime.getAsLong();
         agreed = Optional.empty();
         differed = Optional.empty();
+        recalled = Optional.empty();
         isDisputed = false;
     }
 
@@ -76,7 +94,7 @@ final class ConsistencyCheck {
                 case DigestVerdict.Disputed _ -> isDisputed = true;
                 case DigestVerdict.Unknown _ -> {}
             }
-            if (differed.isEmpty() && nanoTime.getAsLong() - dueNanos >= 0 && WireLevel.allows(10)) {
+            if (differed.isEmpty() && nanoTime.getAsLong() - dueNanos >= 0) {
                 dueNanos = nanoTime.getAsLong() + EVERY.toNanos();
                 askUnlessAgreed(group.members(), own);
             }
@@ -98,6 +116,10 @@ final class ConsistencyCheck {
     private void noteDivergence(LogLineage.Mark entry) {
         differed = Optional.of(entry);
         isDisputed = false;
+        beginPause();
+    }
+
+    private void beginPause() {
         long pause =
                 divergences == 0 ? 0 : PAUSE_AFTER_THE_SECOND.toNanos() << Math.min(divergences - 1, MOST_DOUBLINGS);
         divergences++;
@@ -111,19 +133,30 @@ final class ConsistencyCheck {
 
     /** False while a replica that differed would be sent a snapshot from before that, and then the entries that it misread. It blocks. */
     boolean letsItOpen(GroupInfo group) {
-        if (differed.isEmpty()) {
+        if (differed.isEmpty() && recalled.isEmpty()) {
             return true;
         }
         if (nanoTime.getAsLong() - rebuildFromNanos < 0) {
             return false;
         }
-        long index = differed.get().index();
-        boolean isTooSoon = peers.apply(group.members()).join().values().stream()
-                .anyMatch(peer -> peer.durableIndex() < index
-                        && peer.newest().filter(entry -> entry.index() >= index).isPresent());
+        boolean isTooSoon = false;
+        for (Map.Entry<String, Digests> peer :
+                peers.apply(group.members()).join().entrySet()) {
+            isTooSoon |= lacksACheckpoint(peer.getKey(), peer.getValue());
+        }
         if (isTooSoon) {
             rebuildFromNanos = nanoTime.getAsLong() + EVERY.toNanos();
         }
         return !isTooSoon;
+    }
+
+    private boolean lacksACheckpoint(String peer, Digests digests) {
+        if (digests.newest().isEmpty()) {
+            return false;
+        }
+        long newest = digests.newest().get().index();
+        long misread = differed.map(LogLineage.Mark::index)
+                .orElseGet(() -> recalled.orElseThrow().computeIfAbsent(peer, _ -> newest));
+        return digests.durableIndex() < misread && newest >= misread;
     }
 }

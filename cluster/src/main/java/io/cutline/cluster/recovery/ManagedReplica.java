@@ -83,6 +83,7 @@ final class ManagedReplica {
         this.peers = new PeerInquiry(files, context.peers(), orders);
         this.consistency =
                 new ConsistencyCheck(context.self(), nodes -> context.peers().askDigests(nodes, id), System::nanoTime);
+        consistency.recall(files.keptAsDiverged(), folder.has(Mark.DIVERGED));
         this.condition = new AtomicReference<>(ReplicaCondition.found(folder.has(Mark.WHOLE)));
         this.thread = Thread.ofPlatform().name("replica-" + id).daemon().unstarted(this::run);
     }
@@ -126,7 +127,7 @@ final class ManagedReplica {
     private void keep(ReplicaAssignment assignment) throws InterruptedException {
         long start = System.nanoTime();
         try {
-            if (consistency.letsItOpen(assignment.group()) && makeReady(assignment)) {
+            if (makeReady(assignment)) {
                 consistency.begin();
                 try (OpenReplica replica = open(assignment)) {
                     open = Optional.of(replica);
@@ -186,6 +187,10 @@ final class ManagedReplica {
                     take(step, assignment);
                 }
                 case ReplicaDecision.Open(List<Step> steps) -> {
+                    // Only now, when peers have answered: a node that has just started reaches none.
+                    if (folder.has(Mark.DIVERGED) && !consistency.letsItOpen(group)) {
+                        return false;
+                    }
                     for (Step step : steps) {
                         take(step, assignment);
                     }

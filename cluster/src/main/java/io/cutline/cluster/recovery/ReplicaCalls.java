@@ -40,7 +40,9 @@ public final class ReplicaCalls {
             @Since(8) @Added(tag = 21, skippable = true) List<String> forgotten,
             @Since(8) @Added(tag = 29, skippable = true) Optional<String> zoneRules,
             @Since(8) @Added(tag = 30, skippable = true) Optional<DiskRoom> room,
-            @Since(10) @Added(tag = 31, skippable = true) Optional<Divergences> divergences) {
+
+            @Since(value = 10, early = true) @Added(tag = 31, skippable = true)
+            Optional<Divergences> divergences) {
         public NodeReport {
             newestLevel = Math.max(newestLevel, WireLevel.OLDEST);
         }
@@ -78,12 +80,12 @@ public final class ReplicaCalls {
      * @param kept those of a node's forgotten folders that differed from most of their groups
      * @param disputed the groups whose replicas there differ from another, where no majority says which is right
      */
-    @Since(10)
+    @Since(value = 10, early = true)
     public record Divergences(List<String> kept, List<UUID> disputed) {
         public static final Divergences NONE = new Divergences(List.of(), List.of());
     }
 
-    @Since(10)
+    @Since(value = 10, early = true)
     record DigestsOf(UUID group) {}
 
     record Force(
@@ -116,7 +118,7 @@ public final class ReplicaCalls {
         return gather(othersAmong(nodes), REPLICA, group);
     }
 
-    /** Likewise. It needs wire level 10. */
+    /** Likewise. An earlier build refuses it. */
     CompletableFuture<Map<String, Digests>> askDigests(Collection<String> nodes, UUID group) {
         return gather(othersAmong(nodes), DIGESTS, new DigestsOf(group));
     }

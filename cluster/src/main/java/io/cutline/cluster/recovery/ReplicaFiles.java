@@ -55,9 +55,19 @@ record ReplicaFiles(UUID id, String self, ReplicaFolder folder, DeletedReplicas 
                         .collect(Collectors.toSet()));
     }
 
+    /** Files that have made way still speak for the group, since a crash may come before their successor is marked. */
     ReplicaLife.Disk disk(GroupInfo group, OptionalInt epoch) {
-        return new ReplicaLife.Disk(
-                folder.exists(), marked(group, epoch), listing().isStamped(), folder.hasLeft());
+        boolean isStamped = Stream.concat(Stream.of(folder, folder.aside()), folder.forgottenOnes().stream())
+                .anyMatch(files -> new Listing(id, self, files).isStamped());
+        boolean owesAMark = keptAsDiverged() > 0 && !folder.has(Mark.REPLACES_DIVERGED);
+        return new ReplicaLife.Disk(folder.exists(), marked(group, epoch), isStamped, folder.hasLeft(), owesAMark);
+    }
+
+    /** How many of the group's replicas lie in forgotten/ because they differed from it. */
+    int keptAsDiverged() {
+        return (int) folder.forgottenOnes().stream()
+                .filter(files -> files.has(Mark.DIVERGED))
+                .count();
     }
 
     ReplicaLife caughtUp(GroupInfo group) {

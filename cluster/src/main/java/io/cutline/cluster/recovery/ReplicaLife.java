@@ -70,10 +70,11 @@ sealed interface ReplicaLife {
     /**
      * A replica's folder.
      *
-     * @param isStamped metadata has once said that its group had started
+     * @param isStamped metadata has once said that its group had started, to these files or to earlier ones
      * @param hasLeft the group has once gone on without a replica that it had given to this node
+     * @param followsDiverged an earlier replica here differed from the group, and this one has yet to be marked as its successor
      */
-    record Disk(boolean exists, Marked marked, boolean isStamped, boolean hasLeft) {}
+    record Disk(boolean exists, Marked marked, boolean isStamped, boolean hasLeft, boolean followsDiverged) {}
 
     /** What a replica is to be made from, besides its own files and its peers. */
     enum Origin {
@@ -135,7 +136,8 @@ sealed interface ReplicaLife {
             }
             boolean mayOpen = disk.exists() && !isOutdated();
             if (mayOpen && !condition.damaged() && (condition.whole() || hasStarted())) {
-                return new Open(List.of());
+                return new Open(
+                        !condition.whole() && disk.followsDiverged() ? List.of(Step.ASK_FOR_A_SNAPSHOT) : List.of());
             }
             // An empty replica of a started group needs peers to learn from.
             if (hasStarted() && progress.lacks(Question.PEERS_HAVE_EVERY_WRITE)) {
@@ -181,7 +183,7 @@ sealed interface ReplicaLife {
                 steps.add(Step.SET_ASIDE);
             }
             steps.addAll(beginning());
-            if (hasDiverged() && hasStarted()) {
+            if ((hasDiverged() || disk.followsDiverged()) && hasStarted()) {
                 steps.add(Step.ASK_FOR_A_SNAPSHOT);
             }
             return new Open(steps);

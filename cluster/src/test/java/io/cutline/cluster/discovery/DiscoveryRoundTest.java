@@ -87,7 +87,8 @@ class DiscoveryRoundTest {
                 0,
                 0,
                 0,
-                Map.of());
+                Map.of(),
+                false);
     }
 
     private static Hello member(String name, UUID cluster) {
@@ -105,6 +106,7 @@ class DiscoveryRoundTest {
                 0,
                 0,
                 0,
-                Map.of());
+                Map.of(),
+                false);
     }
 }

@@ -76,6 +76,7 @@ class GreetingTurnsTest {
                 newcomers,
                 0,
                 0,
-                Map.of());
+                Map.of(),
+                false);
     }
 }

@@ -69,6 +69,14 @@ class LevelFloorTest {
         assertThat(level.inForce()).isEqualTo(7);
     }
 
+    @Test
+    void anEmptyFolderLearnsFromWhichReleaseItsClusterCame() {
+        self = hello("a", Optional.empty(), 7, NEWEST);
+        assertThat(admits(1, SILENT, Optional.of(hello("c", ROSTER, NEWEST, NEWEST, true))))
+                .isTrue();
+        assertThat(level.lastBeforeTen()).isEqualTo(8);
+    }
+
     private boolean admits(long nowNanos, Optional<Hello> second, Optional<Hello> third) {
         DiscoveryRound round = new DiscoveryRound(self, List.of(Optional.of(self), second, third), List.of());
         List<Hello> peers = Stream.of(second, third).flatMap(Optional::stream).toList();
@@ -76,6 +84,10 @@ class LevelFloorTest {
     }
 
     private static Hello hello(String name, Optional<Roster> roster, int level, int newest) {
+        return hello(name, roster, level, newest, false);
+    }
+
+    private static Hello hello(String name, Optional<Roster> roster, int level, int newest, boolean skipsNine) {
         UUID process = UUID.nameUUIDFromBytes(new byte[] {(byte) name.charAt(0)});
         return new Hello(
                 name,
@@ -90,6 +102,7 @@ class LevelFloorTest {
                 0,
                 level,
                 newest,
-                Map.of());
+                Map.of(),
+                skipsNine);
     }
 }

@@ -60,6 +60,19 @@ class DataFolderTest {
     }
 
     @Test
+    void soDoesThatWhichANewcomerWasToldOf(@TempDir Path home) throws IOException {
+        WireLevel joining = new WireLevel(WireLevel.NEWEST, WireLevel.NEWEST);
+        try (DataFolder folder = DataFolder.open(home, "a", joining)) {
+            joining.noteSkippingNine();
+            folder.writeRoster(new Roster(1, GroupInfo.unstarted(new UUID(0, 1), 0, 0, List.of("b")), Map.of()));
+        }
+        WireLevel restarted = new WireLevel(WireLevel.OLDEST, WireLevel.NEWEST);
+        DataFolder.open(home, "a", restarted).close();
+
+        assertThat(restarted.lastBeforeTen()).isEqualTo(8);
+    }
+
+    @Test
     void oneNodeAtATimeAndOnlyItsOwner() throws IOException {
         try (DataFolder _ = DataFolder.open(root, "a")) {
             assertRefused("a", "in use by another node");

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.cluster.data.Digests;
 import io.cutline.cluster.data.LogLineage;
+import io.cutline.core.wire.Codec;
+import io.cutline.core.wire.WireLevel;
 import io.cutline.metadata.GroupInfo;
 import java.util.HashMap;
 import java.util.List;
@@ -87,6 +89,34 @@ class ConsistencyCheckTest {
         assertThat(check.letsItOpen(group)).isFalse();
         nowNanos += ConsistencyCheck.PAUSE_AFTER_THE_SECOND.toNanos();
         assertThat(check.letsItOpen(group)).isTrue();
+    }
+
+    @Test
+    void aRestartForgetsNeitherTheDifferenceNorThoseBefore() {
+        check.recall(1, true);
+        peers.putAll(Map.of("b", at(5, 2), "c", at(5, 2)));
+        nowNanos += ConsistencyCheck.PAUSE_AFTER_THE_SECOND.toNanos();
+        assertThat(check.letsItOpen(group)).isFalse();
+        peers.replaceAll((_, _) -> new Digests(List.of(sample(9, 2)), 5));
+        nowNanos += ConsistencyCheck.EVERY.toNanos();
+        assertThat(check.letsItOpen(group)).isTrue();
+
+        check.recall(1, true);
+        peers.replaceAll((_, digests) -> new Digests(digests.samples(), 9));
+        assertThat(check.letsItOpen(group)).isFalse();
+    }
+
+    @Test
+    void replicasAreComparedBeforeAnUpgradeIsFinished() {
+        WireLevel.startProcessAt(WireLevel.LEAST_SHARED);
+        try {
+            Codec<Digests> codec = Codec.of(Digests.class);
+            Digests sent = codec.decode(codec.encode(at(5, 2)));
+            peers.putAll(Map.of("b", sent, "c", sent));
+            assertThat(compare()).contains(entry(5));
+        } finally {
+            WireLevel.startProcessAt(WireLevel.NEWEST);
+        }
     }
 
     /** As after an accepted loss. */

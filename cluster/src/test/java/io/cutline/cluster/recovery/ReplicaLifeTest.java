@@ -241,6 +241,40 @@ class ReplicaLifeTest {
         }
     }
 
+    /** Whichever mark sends the files away. The next start is by metadata that has forgotten that the group had started. */
+    @Test
+    void aCrashAfterAnyStepOfARebuildForgetsNeitherTheStartNorADifference() throws IOException {
+        GroupInfo forgotten = GroupInfo.unstarted(ID, 0, 1, STEADY.members());
+        for (Set<Mark> marks : List.of(Set.of(Mark.AHEAD), Set.of(Mark.WHOLE, Mark.DIVERGED))) {
+            for (int before = 1; before <= 4; before++) {
+                try (DataFolder disk = DataFolder.open(root.resolve("n" + folders++), SELF)) {
+                    ReplicaFiles files = new ReplicaFiles(ID, SELF, disk.replica(ID), disk.deleted());
+                    fill(files.folder(), marks, "old");
+                    files.listing().note(listing(STEADY));
+
+                    open(files, STEADY, before);
+                    open(files, forgotten, Integer.MAX_VALUE);
+
+                    assertThat(files.folder().has(Mark.WHOLE))
+                            .as("%s, %d", marks, before)
+                            .isFalse();
+                    assertThat(files.folder().has(Mark.REPLACES_DIVERGED))
+                            .as("%s, %d", marks, before)
+                            .isEqualTo(marks.contains(Mark.DIVERGED));
+                }
+            }
+        }
+    }
+
+    private static void open(ReplicaFiles files, GroupInfo group, int mostSteps) throws IOException {
+        var life = new Closed(
+                files.disk(group, EPOCH), ReplicaCondition.found(files.folder().has(Mark.WHOLE)), EPOCH, Origin.NONE);
+        List<Step> steps = ((Open) decide(life, Question.PEERS_HAVE_EVERY_WRITE)).steps();
+        for (Step step : steps.subList(0, Math.min(mostSteps, steps.size()))) {
+            files.take(step, Optional.of(group));
+        }
+    }
+
     @Test
     void aCrashAfterAnyStepOfADropLosesNothingThatNoPeerHas() throws IOException {
         GroupInfo elsewhere = STEADY.settledOn(List.of("b", "c", "d"));
@@ -331,7 +365,8 @@ class ReplicaLifeTest {
                 .flatMap(marked -> Stream.of(Origin.values())
                         .flatMap(origin -> IntStream.range(0, 32)
                                 .mapToObj(bits -> new Closed(
-                                        new ReplicaLife.Disk((bits & 1) > 0, marked, (bits & 2) > 0, (bits & 4) > 0),
+                                        new ReplicaLife.Disk(
+                                                (bits & 1) > 0, marked, (bits & 2) > 0, (bits & 4) > 0, false),
                                         ReplicaCondition.found((bits & 8) > 0).withDamage((bits & 16) > 0),
                                         EPOCH,
                                         origin))))

@@ -103,7 +103,11 @@ public final class WireLevel {
         return inForce() <= 8 || skipsNine ? 8 : 9;
     }
 
-    /** Takes in that the cluster goes from level 8 to a later one than 9. */
+    /** Whether the cluster goes, or went, from level 8 to a later one than 9. */
+    public boolean skipsNine() {
+        return skipsNine;
+    }
+
     public void noteSkippingNine() {
         skipsNine = true;
     }
