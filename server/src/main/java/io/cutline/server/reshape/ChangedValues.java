@@ -5,13 +5,16 @@ import io.cutline.core.data.FieldType;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.data.SqlArray;
 import io.cutline.core.data.Type;
+import io.cutline.metadata.Reshape;
 import io.cutline.shard.document.DocumentParser;
 import io.cutline.shard.document.ElementValues;
 import java.math.BigDecimal;
+import java.math.MathContext;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -36,14 +39,48 @@ public final class ChangedValues {
 
     private final List<Comparison> comparisons;
 
-    /** @param names of the fields to compare, which both mappings have */
-    public ChangedValues(Mapping from, Mapping to, List<String> names) {
-        comparisons = names.stream()
-                .map(name -> new Comparison(
-                        new Reader(from.field(name).orElseThrow()),
-                        new Reader(to.field(name).orElseThrow())))
+    public ChangedValues(Mapping from, Mapping to, Reshape.ChangedFields changed) {
+        comparisons = changed.names().stream()
+                .filter(name -> from.field(name).isPresent() && to.field(name).isPresent())
+                .flatMap(name -> comparisonOf(
+                        from.field(name).orElseThrow(),
+                        to.field(name).orElseThrow(),
+                        changed.keepingValues().contains(name))
+                        .stream())
                 .filter(Comparison::mayDiffer)
                 .toList();
+    }
+
+    /** A request that changes an option asks for what that option does, and for no other change. Only {@code coerce} allows any. */
+    private static Optional<Comparison> comparisonOf(Mapping.Field was, Mapping.Field now, boolean keepsValues) {
+        if (keepsValues) {
+            return Optional.of(new Comparison(new Reader(was), new Reader(now), BigDecimal.ZERO, dropped(was, now)));
+        } else if (now.has(FieldOption.COERCE_WITH_LOSS)) {
+            return Optional.empty();
+        }
+        Map<FieldOption, String> asked = new HashMap<>(was.options());
+        asked.remove(FieldOption.COERCE_WITH_LOSS);
+        if (differIn(FieldOption.NULL_VALUE, was, now)) {
+            asked.remove(FieldOption.NULL_VALUE);
+        }
+        if (was.type().sqlType() == Type.TIMESTAMPTZ && now.type().sqlType() == Type.TIMESTAMPTZ) {
+            asked.compute(FieldOption.FORMAT, (format, _) -> now.options().get(format));
+        }
+        BigDecimal rounding =
+                differIn(FieldOption.SCALING_FACTOR, was, now) ? roundingOf(was).add(roundingOf(now)) : BigDecimal.ZERO;
+        return Optional.of(new Comparison(
+                new Reader(new Mapping.Field(was.name(), was.type(), asked)), new Reader(now), rounding, List.of()));
+    }
+
+    private static boolean differIn(FieldOption option, Mapping.Field was, Mapping.Field now) {
+        return !Objects.equals(was.options().get(option), now.options().get(option));
+    }
+
+    /** The most by which its scaling factor moves a number, with a hundredth to spare for one that is rounded as a double. */
+    private static BigDecimal roundingOf(Mapping.Field field) {
+        return Optional.ofNullable(field.options().get(FieldOption.SCALING_FACTOR))
+                .map(factor -> new BigDecimal("0.51").divide(new BigDecimal(factor), MathContext.DECIMAL64))
+                .orElse(BigDecimal.ZERO);
     }
 
     /** The keys of the {@link #DECISIVE} options that a field has, and its new definition has not. */
@@ -98,7 +135,11 @@ public final class ChangedValues {
         }
     }
 
-    private record Comparison(Reader was, Reader now) {
+    /**
+     * @param rounding by how much a number may move, since the request changes its scaling factor
+     * @param dropped the keys of the options that the request drops in silence
+     */
+    private record Comparison(Reader was, Reader now, BigDecimal rounding, List<String> dropped) {
         /** A value that fits two such types is the same in both. */
         boolean mayDiffer() {
             boolean isOfOneKind = (was.type() == now.type() && now.field().type() != FieldType.DATE)
@@ -127,13 +168,15 @@ public final class ChangedValues {
 
         private boolean mayBeNull() {
             return (now.field().has(FieldOption.IGNORE_MALFORMED) || now.field().has(FieldOption.IGNORE_ABOVE))
-                    && !dropped(was.field(), now.field()).contains("null_value");
+                    && !dropped.contains("null_value");
         }
 
         /** A value of another kind, such as the text of a number, is what the new type was asked for. */
         private boolean isSame(Object old, Object next) {
             if (old instanceof Number one && next instanceof Number other) {
-                return decimalsOf(one).anyMatch(a -> decimalsOf(other).anyMatch(b -> a.compareTo(b) == 0));
+                return decimalsOf(one)
+                        .anyMatch(a -> decimalsOf(other)
+                                .anyMatch(b -> a.subtract(b).abs().compareTo(rounding) <= 0));
             } else if (old instanceof Instant one && next instanceof Instant other) {
                 return one.equals(was.field().type() == FieldType.DATE ? other.truncatedTo(ChronoUnit.MILLIS) : other);
             }
@@ -150,7 +193,6 @@ public final class ChangedValues {
         }
 
         private String remedy(Object next) {
-            List<String> dropped = dropped(was.field(), now.field());
             if (!dropped.isEmpty()) {
                 return "reshape with null for " + dropped + " in its definition";
             }

@@ -92,7 +92,7 @@ final class Copier {
 
     private void write(List<ChangePage.Read> read, IndexInfo holder, IndexInfo follower, long turn, long page) {
         List<Write> copies = new ArrayList<>();
-        ChangedValues changedValues = new ChangedValues(holder.mapping(), follower.mapping(), keepingValues(holder));
+        ChangedValues changedValues = new ChangedValues(holder.mapping(), follower.mapping(), compared(holder));
         Map<String, String> drifting = new HashMap<>();
         NewDates newDates = new NewDates(host.guessingFields(), follower.mapping());
         for (int shard = 0; shard < read.size(); shard++) {
@@ -123,12 +123,11 @@ final class Copier {
     }
 
     /** None on the way back, which asks for the values of the old definitions. */
-    private static List<String> keepingValues(IndexInfo holder) {
+    private static Reshape.ChangedFields compared(IndexInfo holder) {
         Reshape.Terms terms = holder.reshape().orElseThrow().terms();
         return terms.changedFields()
                 .filter(_ -> holder.uuid().equals(terms.original()))
-                .map(Reshape.ChangedFields::keepingValues)
-                .orElse(List.of());
+                .orElse(new Reshape.ChangedFields(List.of(), List.of()));
     }
 
     static String shortened(String text) {

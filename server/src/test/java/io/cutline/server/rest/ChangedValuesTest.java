@@ -25,7 +25,7 @@ class ChangedValuesTest {
     private static Optional<String> change(String around, String was, String now, String source) {
         Mapping old = MappingJson.parse(mappings(around, was), Mapping.EMPTY);
         ReshapedMapping next = ReshapedMapping.of(mappings(around, now), old);
-        return new ChangedValues(old, next.mapping(), next.changed().keepingValues()).firstIn(bytes(source));
+        return new ChangedValues(old, next.mapping(), next.changed()).firstIn(bytes(source));
     }
 
     @ParameterizedTest
@@ -50,6 +50,15 @@ class ChangedValuesTest {
             'long', 'null_value': -1              | 'double'                               | null             | [null_value]
             'long', 'null_value': -1              | 'double', 'ignore_malformed': true     | null             | [null_value]
             'long', 'null_value': -1              | 'double', 'null_value': null           | null             |
+            'long', 'null_value': -1              | 'double', 'null_value': -2             | null             |
+            'long', 'null_value': -1              | 'double', 'null_value': null           | 9007199254740993 | coerce
+            'long'                                | 'double', 'null_value': 0              | 9007199254740993 | coerce
+            'long', 'coerce': true                | 'double', 'coerce': false              | 9007199254740993 | coerce
+            'date_nanos'                          | 'date', 'format': 'strict_date_optional_time' | '2024-01-02T03:04:05.000006Z' | coerce
+            'date_nanos', 'format': 'epoch_second' | 'date', 'format': 'epoch_millis'      | 1704067200       |
+            'scaled_float', 'scaling_factor': 1   | 'double', 'scaling_factor': null       | 9007199254740993 | coerce
+            'scaled_float', 'scaling_factor': 100 | 'scaled_float', 'scaling_factor': 3    | -1.165           |
+            'scaled_float', 'scaling_factor': 10  | 'scaled_float', 'scaling_factor': 1000 | 1.25             |
             'keyword'                             | 'long'                                 | ''               | ignore_malformed
             'keyword'                             | 'long', 'ignore_malformed': true       | 'none'           |
             'keyword', 'ignore_above': 2          | 'keyword'                              | 'long'           |
