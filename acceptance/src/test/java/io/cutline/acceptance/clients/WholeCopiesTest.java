@@ -84,6 +84,22 @@ class WholeCopiesTest {
     }
 
     @Test
+    void aViewWhoseIndexIsGoneSpoilsNoCopyOfAnother() throws IOException {
+        send("PUT /kept", "{}");
+        send("PUT /gone", "{}");
+        sql("CREATE VIEW orphan AS SELECT _id FROM gone");
+        sql("CREATE VIEW over_orphan AS SELECT * FROM orphan");
+        sql("CREATE VIEW rates AS SELECT 1.1 AS rate");
+        send("DELETE /gone", "");
+
+        tool(cluster.node(0).http(), "backup", indices()).require();
+        empty();
+        tool(cluster.node(0).http(), "restore", List.of()).require();
+
+        assertThat(column("SELECT view_name FROM cutline.views")).containsExactly("rates");
+    }
+
+    @Test
     void aStoredDateThatWouldBeRefusedAsAmbiguous() throws IOException {
         send("PUT /twice", "{}");
         send("PUT /twice/_doc/1", "{'at': '2024-11-03T01:30[America/New_York]'}");

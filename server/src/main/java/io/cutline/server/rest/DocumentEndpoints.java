@@ -168,6 +168,9 @@ public final class DocumentEndpoints {
                 .join();
         return new Reply.Streamed(200, json -> {
             json.writeStartObject();
+            json.writeStringField("uuid", index.uuid().toString());
+            // It changes whenever the name or the numbers may have meant other writes meanwhile.
+            json.writeStringField("tenure", index.epoch() + "-" + index.namedIn());
             json.writeBooleanField("more", page.deleted().size() == TOMBSTONES_IN_A_PAGE);
             if (page.shippedZonesFrom().isPresent()) {
                 json.writeNumberField(

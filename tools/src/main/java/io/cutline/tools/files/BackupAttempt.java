@@ -121,6 +121,7 @@ final class BackupAttempt {
                 name,
                 new Tombstones(
                         new RemoteIndex(rest, name),
+                        index.settings().path("uuid"),
                         index.settings().required("number_of_shards").asInt()));
         return new CutReader.Columns(fieldsOf(name, "", index), datesOf(name, index));
     }
@@ -165,7 +166,7 @@ final class BackupAttempt {
             }
             copyTombstones();
             // Before the mappings, so that these have every field that a view knows.
-            List<Views.View> views = Views.over(names, true, Views.read(rest));
+            List<Views.View> views = Views.over(names, view -> !Views.lacksATable(rest, view), Views.read(rest));
             Map<String, RemoteIndex.Description> indices = new HashMap<>();
             names.forEach(name -> indices.put(name, describe(name)));
             // After the mappings, so that no field is from a later level.

@@ -100,7 +100,7 @@ public final class RestoreCommand implements Callable<Integer> {
         if (manifest.views() != null) {
             isWhole &= Views.restore(
                     options.node().rest(),
-                    names.isEmpty() ? manifest.views() : Views.over(names, false, manifest.views()),
+                    names.isEmpty() ? manifest.views() : Views.over(names, _ -> false, manifest.views()),
                     indices.stream().map(Manifest.Index::name).toList());
         }
         if (names.isEmpty() && manifest.templates() != null) {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** A cluster's saved views, as a backup keeps them. */
@@ -44,16 +45,16 @@ final class Views {
     /**
      * Those that read any of these indices, and the views that those need.
      *
-     * @param andUnattached whether to take those that read no index at all too
+     * @param takesUnattached whether to take one that lists no index at all too
      */
-    static List<View> over(Set<String> indices, boolean andUnattached, List<View> all) {
+    static List<View> over(Set<String> indices, Predicate<View> takesUnattached, List<View> all) {
         Map<String, Set<String>> under = new HashMap<>();
         Set<String> chosen = new HashSet<>();
         for (View view : all) {
             Set<String> own = new HashSet<>(view.indices());
             view.views().forEach(inner -> own.addAll(under.get(inner)));
             under.put(view.name(), own);
-            if (own.isEmpty() ? andUnattached : !Collections.disjoint(own, indices)) {
+            if (own.isEmpty() ? takesUnattached.test(view) : !Collections.disjoint(own, indices)) {
                 chosen.add(view.name());
             }
         }
@@ -63,6 +64,13 @@ final class Views {
             }
         }
         return all.stream().filter(view -> chosen.contains(view.name())).toList();
+    }
+
+    /** Such a view lists no index in that table's place, but belongs with that index, and cannot be made without it. */
+    static boolean lacksATable(RestClient rest, View view) {
+        return rest.sql("SELECT 1 FROM " + CutReader.quote(view.name()) + " LIMIT 0")
+                        .status()
+                == NOT_FOUND;
     }
 
     /** One whose name is in use is left to that, and one that lacks a table is left out. So is any that reads either, unless that is unchanged. Gives whether the cluster now has them all. */
