@@ -61,17 +61,20 @@ import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -92,6 +95,7 @@ public final class ClusterNode implements AutoCloseable {
     private final Detours detours;
     private final LuceneShardStore shardStore;
     private final Discovery discovery;
+    private final Path dataFolder;
     private final MetadataClient catalog;
     private final MetadataService metadata;
     private final Logins logins;
@@ -142,6 +146,7 @@ public final class ClusterNode implements AutoCloseable {
                 memory.child(MemoryUse.LOGS)));
         Scheduler scheduler = own(new ThreadScheduler("metadata", BootClock::nanoTime));
         discovery = own(new Discovery(self, config.seeds(), config.seedsKeptUp(), transport, folder));
+        dataFolder = config.data();
         StoredState stored = own(new StoredState(folder, discovery));
         SecondClock secondClock = new SecondClock(
                 health,
@@ -332,14 +337,23 @@ public final class ClusterNode implements AutoCloseable {
     }
 
     /** Joins the other history of the metadata in reach, whatever that drops. Gives false if the node must start again, and is {@link #refused} so. */
-    public CompletableFuture<Boolean> rejoin() {
-        return histories.rejoin().thenApply(joined -> {
+    public CompletableFuture<Boolean> rejoin(Consumer<ClusterState> save) {
+        return histories.rejoin(save).thenApply(joined -> {
             if (!joined) {
                 mustRestart.complete(
                         "this node has left its history of the metadata. Start it again, and it joins the other");
             }
             return joined;
         });
+    }
+
+    public Path dataFolder() {
+        return dataFolder;
+    }
+
+    /** See {@link Histories#otherVoters}. */
+    public List<NodeInfo> otherVoters() {
+        return histories.otherVoters();
     }
 
     public Optional<UUID> clusterId() {

@@ -95,8 +95,8 @@ class LastCopyTest {
 
             eventually()
                     .ignoreExceptions()
-                    .until(() -> !cluster.node(2).rejoin().join());
-            assertThatThrownBy(cluster.node(0).rejoin()::join).hasMessageContaining("history");
+                    .until(() -> !cluster.node(2).rejoin(_ -> {}).join());
+            assertThatThrownBy(cluster.node(0).rejoin(_ -> {})::join).hasMessageContaining("history");
             assertThat(advice).noneMatch(text -> text.startsWith("node n2") && text.contains("rejoin"));
             cluster.crash(2);
             cluster.start(2).awaitGreen();

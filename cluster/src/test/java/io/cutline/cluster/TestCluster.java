@@ -278,7 +278,7 @@ final class TestCluster implements AutoCloseable {
         assertThat(health.status()).isEqualTo(Health.Status.RED);
         assertThat(health.problems().toString()).containsOnlyOnce("cutline admin rejoin");
         assertThat(node(node).joined()).isNotDone();
-        CompletableFuture<Boolean> joined = node(node).rejoin();
+        CompletableFuture<Boolean> joined = node(node).rejoin(_ -> {});
         eventually().until(joined::isDone);
         if (joined.isCompletedExceptionally() && stalls.anyLasted(Duration.ofMillis(250))) {
             assertThat(joined.exceptionNow())

@@ -59,7 +59,7 @@ class TwoHistoriesTest {
             for (int node : losers) {
                 eventually()
                         .ignoreExceptions()
-                        .until(() -> !cluster.node(node).rejoin().join());
+                        .until(() -> !cluster.node(node).rejoin(_ -> {}).join());
                 assertThat(cluster.node(node).refused()).isDone();
                 cluster.crash(node);
             }
@@ -91,7 +91,7 @@ class TwoHistoriesTest {
     void aSurvivorDoesNotBringBackItsHistoryBesideOneThatGaveItUp() throws IOException {
         try (TestCluster cluster = new TestCluster(root, 3).start(0, 1, 2)) {
             cluster.awaitGreen();
-            assertThatThrownBy(cluster.node(0).rejoin()::join).hasMessageContaining("no other history");
+            assertThatThrownBy(cluster.node(0).rejoin(_ -> {})::join).hasMessageContaining("no other history");
             cluster.crash(0, 1, 2);
             AcceptedLossTest.acceptMetadataLoss(cluster.start(2), 2, 2);
             cluster.crash(2);

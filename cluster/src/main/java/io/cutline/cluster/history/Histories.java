@@ -28,6 +28,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -180,13 +181,15 @@ public final class Histories implements AutoCloseable {
     /**
      * For an operator: joins the other history in reach, whatever that drops. The replicas that cannot go on there are moved to
      * {@code forgotten/}. Gives false if the node must start again to finish that.
+     *
+     * @param save is given the state that the node is about to drop. If it throws, nothing is changed
      */
-    public CompletableFuture<Boolean> rejoin() {
+    public CompletableFuture<Boolean> rejoin(Consumer<ClusterState> save) {
         return CompletableFuture.supplyAsync(
                 () -> {
                     Stranger other = onlyOtherHistory();
                     try (HistoryChangeLock.Turn _ = turnToJoin(other)) {
-                        return abandonFor(currentStateOf(other));
+                        return abandonFor(currentStateOf(other), save);
                     } catch (IOException e) {
                         throw ErrorCode.UNAVAILABLE.error("cannot record the change of history: ", e.getMessage());
                     }
@@ -214,6 +217,15 @@ public final class Histories implements AutoCloseable {
         discovery.strangers().forEach(stranger -> addresses.put(stranger.name(), stranger.address()));
         addresses.remove(self.name());
         return turnstile.tryAmong(addresses.values());
+    }
+
+    /** The other voters of the metadata, by the newest state that this node has stored. It needs no leader. */
+    public List<NodeInfo> otherVoters() {
+        ClusterState own = stored.newest();
+        return own.nodes().values().stream()
+                .filter(node ->
+                        !node.name().equals(self.name()) && own.metadata().isOn(node.name()))
+                .toList();
     }
 
     /** Whether a leader of this history serves any node in reach, this one included. */
@@ -252,17 +264,18 @@ public final class Histories implements AutoCloseable {
         return led.getFirst();
     }
 
-    private boolean abandonFor(ClusterState theirs) throws IOException {
+    private boolean abandonFor(ClusterState theirs, Consumer<ClusterState> save) throws IOException {
         LOG.warn("An operator makes this node leave its history of the metadata");
         List<UUID> onDisk = groupsOnDisk(theirs);
         // A log that was forced in another line of descent has terms of its own, which would outrank their leader's.
         boolean descends = Roster.of(theirs).descendsFrom(discovery.history());
-        return stored.abandon(
-                theirs,
-                own -> Stream.concat(
-                                new Crossing(self.name(), own, theirs, onDisk).leftBehind().stream(),
-                                Stream.of(theirs.metadata().id()).filter(_ -> !descends))
-                        .toList());
+        return stored.abandon(theirs, own -> {
+            save.accept(own);
+            return Stream.concat(
+                            new Crossing(self.name(), own, theirs, onDisk).leftBehind().stream(),
+                            Stream.of(theirs.metadata().id()).filter(_ -> !descends))
+                    .toList();
+        });
     }
 
     public List<Doubt> doubts() {

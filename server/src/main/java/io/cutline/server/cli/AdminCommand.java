@@ -61,6 +61,7 @@ final class AdminCommand {
             description =
                     "Lets the metadata go on with the voters that are up. Recently created indices may be lost, and every role, and every user but the first, is suspended.")
     void acceptMetadataLoss() throws IOException {
+        LivingMajority.requireNone(new RestClient(http));
         call("POST", "/_cluster/_accept_metadata_loss");
     }
 
@@ -77,7 +78,11 @@ final class AdminCommand {
             description =
                     "Makes the node at --http join the nodes that went on without it. What only it holds is lost to the cluster.")
     void rejoin() throws IOException {
-        if (call("POST", "/_cluster/_rejoin").path("stopping").asBoolean()) {
+        JsonNode reply = call("POST", "/_cluster/_rejoin");
+        reply.optional("definitions")
+                .ifPresent(file -> System.out.println(
+                        "Its users, roles, aliases, views and templates are saved on that node, in " + file.asText()));
+        if (reply.path("stopping").asBoolean()) {
             System.out.println("The node is stopping. Start it again, and it joins the others.");
         }
     }

@@ -1,5 +1,6 @@
 package io.cutline.server.rest;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Maps;
 import io.cutline.cluster.ClusterNode;
@@ -25,6 +26,7 @@ public record HistoryEndpoints(ClusterNode node) {
     private static final int NAMED_GRANTS_SINCE = 9;
 
     public void addTo(Router router) {
+        router.add("GET", "/_cluster/_other_voters", _ -> otherVoters());
         router.add("POST", "/_cluster/_rejoin", this::rejoin);
         router.add("POST", "/_cluster/_confirm_alone", this::confirmAlone);
         router.add("POST", "/_cluster/_finish_upgrade", this::finishUpgrade, KEEP_WILDCARD);
@@ -62,8 +64,19 @@ public record HistoryEndpoints(ClusterNode node) {
 
     private Reply rejoin(Request request) {
         request.requireNoBody();
-        boolean joined = node.rejoin().join();
-        return Reply.of(200, Json.object().put("acknowledged", true).put("stopping", !joined));
+        ObjectNode reply = Json.object().put("acknowledged", true);
+        boolean joined = node.rejoin(dropped -> reply.put(
+                        "definitions",
+                        DroppedDefinitions.save(dropped, node.dataFolder()).toString()))
+                .join();
+        return Reply.of(200, reply.put("stopping", !joined));
+    }
+
+    private Reply otherVoters() {
+        ObjectNode json = Json.object();
+        ObjectNode addresses = json.putObject("http");
+        node.otherVoters().forEach(voter -> addresses.put(voter.name(), voter.http()));
+        return Reply.of(200, json);
     }
 
     private Reply confirmAlone(Request request) {

@@ -8,6 +8,8 @@ import io.cutline.core.access.Limit;
 import io.cutline.core.access.Right;
 import io.cutline.core.access.Rights;
 import io.cutline.metadata.AccessChange;
+import io.cutline.metadata.Role;
+import io.cutline.metadata.User;
 import io.cutline.server.http.Json;
 import io.cutline.server.http.Reply;
 import io.cutline.server.http.Request;
@@ -60,22 +62,30 @@ public final class UserEndpoints {
     }
 
     private Reply listUsers() {
-        ObjectNode json = Json.object();
-        directory.users().all().users().forEach((name, user) -> {
-            ObjectNode entry = entry(json, name, user.suspended());
-            user.roles().forEach(withRights(entry, user.rights()).putArray("roles")::add);
-        });
-        return Reply.of(200, json);
+        return Reply.of(200, renderUsers(directory.users().all().users()));
     }
 
     private Reply listRoles() {
+        return Reply.of(200, renderRoles(directory.users().all().roles()));
+    }
+
+    static ObjectNode renderUsers(Map<String, User> users) {
         ObjectNode json = Json.object();
-        directory.users().all().roles().forEach((name, role) -> {
+        users.forEach((name, user) -> {
+            ObjectNode entry = entry(json, name, user.suspended());
+            user.roles().forEach(withRights(entry, user.rights()).putArray("roles")::add);
+        });
+        return json;
+    }
+
+    static ObjectNode renderRoles(Map<String, Role> roles) {
+        ObjectNode json = Json.object();
+        roles.forEach((name, role) -> {
             ObjectNode limits = withRights(entry(json, name, role.suspended()), role.rights())
                     .putObject("limits");
             role.limits().forEach((resource, value) -> limits.put(resource.label(), resource.print(value)));
         });
-        return Reply.of(200, json);
+        return json;
     }
 
     private static ObjectNode entry(ObjectNode list, String name, boolean suspended) {

@@ -2,6 +2,7 @@ package io.cutline.server.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
@@ -34,7 +35,29 @@ class AdminCommandTest {
         assertThat(paths).containsExactly("/_security/_resume/ana b");
     }
 
-    private void against(int status, String body, IOConsumer<AdminCommand> command) throws IOException {
+    @ParameterizedTest
+    @CsvSource({"ours, true, false", "ours, false, true", "another, true, true"})
+    void aLossOfMetadataIsNotAcceptedBesideAVoterThatHasALeader(String cluster, boolean isLed, boolean isAccepted)
+            throws IOException {
+        HttpServer voter =
+                serve(200, "{\"cluster_uuid\": \"%s\", \"discovered_cluster_manager\": %b}".formatted(cluster, isLed));
+        String node = "{\"cluster_uuid\": \"ours\", \"acknowledged\": true, \"http\": {\"n1\": \"%s\"}}"
+                .formatted(addressOf(voter));
+        try {
+            Throwable refusal = catchThrowable(() -> against(200, node, AdminCommand::acceptMetadataLoss));
+
+            assertThat(paths.contains("/_cluster/_accept_metadata_loss")).isEqualTo(isAccepted);
+            assertThat(String.valueOf(refusal)).contains(isAccepted ? "null" : "a leader among nodes [n1]");
+        } finally {
+            voter.stop(0);
+        }
+    }
+
+    private static String addressOf(HttpServer server) {
+        return "127.0.0.1:" + server.getAddress().getPort();
+    }
+
+    private HttpServer serve(int status, String body) throws IOException {
         HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
         server.createContext("/", exchange -> {
             try (exchange) {
@@ -44,9 +67,14 @@ class AdminCommandTest {
             }
         });
         server.start();
+        return server;
+    }
+
+    private void against(int status, String body, IOConsumer<AdminCommand> command) throws IOException {
+        HttpServer server = serve(status, body);
         try {
             AdminCommand admin = new AdminCommand();
-            admin.http = "127.0.0.1:" + server.getAddress().getPort();
+            admin.http = addressOf(server);
             command.accept(admin);
         } finally {
             server.stop(0);

@@ -20,7 +20,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** What the catalog says of saved views. */
-final class ViewTables {
+public final class ViewTables {
     private ViewTables() {}
 
     /** {@code cutline.views}, in an order in which they can be created. */
@@ -41,6 +41,13 @@ final class ViewTables {
                                         array(view.innerViews()),
                                         statementFor(view, state)))
                         .toList());
+    }
+
+    /** Those of {@link #views}. */
+    public static List<String> statements(ClusterState state) {
+        return SavedViews.innermostFirst(state, state.views().keySet()).stream()
+                .map(view -> statementFor(view, state))
+                .toList();
     }
 
     /** The names of all that a view reads, at any depth. None if there is no such view. */
