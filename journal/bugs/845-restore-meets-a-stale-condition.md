@@ -28,4 +28,24 @@ The second is applied with the log's entry, so it holds against a deletion betwe
 **The cost.** At first such an index took a second election, to skip to its first term. On three nodes of a busy machine, `PUT` under a deleted name took 1.6 to 2.0 s, and 0.5 to 0.9 s under a new one, five times each in turn.
 Now a new group's log is given that term before it opens, and the two took 0.4 to 0.7 s and 0.5 to 0.7 s.
 
-**Left.** Two indices that were made apart both have term 1. So a condition that was read from one can be met by the other's rows, if an alias moves between them or one is restored under the other's name. Until `finish-upgrade`, a deleted name is not remembered.
+## Two indices that were made apart
+
+Both had term 1. So a condition that was read from one was met by the other's row once an alias had moved, or after a restore or an adoption under the other's name. `condition_crosses_indices.py` showed all three on a92e6ab4, and a snapshot from another cluster.
+The first option above was taken after all: the interface promises no first term, and a second election already gave 2.
+
+| what keeps terms apart | covers | from level |
+| --- | --- | --- |
+| The entry that creates an index, begins a reshape or accepts a loss takes an epoch above every other index's, deleted ones too | any two indices of one cluster, also if they were planned at once | 10 |
+| A new group starts at one of 500,000 terms of its epoch, by its index's uuid | other clusters' indices, and an unfinished upgrade. Two versions then have one term once in 500,000 | 9 |
+
+| option | why not |
+| --- | --- |
+| Every epoch by the clock | Two clusters make indices in one second, and bursts run ahead of the clock, which eras rely on |
+| An accepted loss by the clock too | Built first. With a clock that is behind other epochs it skips at random, so after a loss of metadata it could go below a forgotten one |
+| Show each term with an offset of its index, and take that off conditions | It alone would cover indices that exist. But every condition in flight would fail at the upgrade, and a restored version would no longer meet its own |
+
+**Tests.** `FirstEpochsTest`, and that script. `AdminTest` asked for the era itself as each index's epoch, and now asks for distinct ones that are no lower.
+
+**The cost.** Terms have six digits or more. A new replica writes its term once more, which was not timed.
+
+**Left.** Two indices that were both made before this build still share their terms (`old_indices_share_their_terms.py`). A reshape of either ends that.

@@ -176,7 +176,10 @@ class AdminTest {
             cluster.admin().acceptDataLoss("copied").join();
             cluster.admin().acceptDataLoss("single").join();
             int era = cluster.state().metadata().rescue().number();
-            assertThat(cluster.state().indices().values()).allMatch(index -> index.epoch() == era);
+            assertThat(cluster.state().indices().values())
+                    .map(index -> index.epoch())
+                    .doesNotHaveDuplicates()
+                    .allMatch(epoch -> epoch >= era);
             assertThat(cluster.count("copied")).isEqualTo(60);
             assertThat(cluster.count("single")).isBetween(1L, 59L);
 

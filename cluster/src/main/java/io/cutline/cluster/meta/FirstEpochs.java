@@ -27,8 +27,12 @@ public final class FirstEpochs {
         return new Command.CreateIndex(index.notBeforeEpoch(least), WireLevel.allows(10));
     }
 
+    /** A loss of metadata may have forgotten an epoch of this very index, which followed others that are ahead of the clock. */
     public static Command.AcceptLoss accept(Command.AcceptLoss loss, ClusterState state) {
-        return WireLevel.allows(10) ? loss.notBeforeEpoch(unused(state)) : loss;
+        if (!WireLevel.allows(10)) {
+            return loss;
+        }
+        return loss.notBeforeEpoch(Era.of(state.version()).number() > 0 ? unused(state) : 1);
     }
 
     /**

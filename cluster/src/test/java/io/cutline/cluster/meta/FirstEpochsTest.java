@@ -48,6 +48,21 @@ class FirstEpochsTest {
     }
 
     @Test
+    void norOneThatALossOfMetadataHasForgotten() {
+        create(index("t"));
+        create(index("ahead-of-the-clock").inEpoch(2_000_000_000));
+        ClusterState before = state;
+        var loss = new Command.AcceptLoss("t", List.of(), List.of());
+        apply(FirstEpochs.accept(loss, state));
+        int forgotten = state.requireIndex("t").epoch();
+
+        state = before.withVersion(new Era(7).start() + 1);
+        apply(FirstEpochs.accept(loss, state));
+
+        assertThat(state.requireIndex("t").epoch()).isGreaterThan(forgotten);
+    }
+
+    @Test
     void indicesOfTwoClustersBeginAtDifferentTermsOfOneEpoch() {
         assertThat(Stream.of(index("t").inEpoch(3), index("t").inEpoch(3)).map(FirstEpochs::startingTerm))
                 .doesNotHaveDuplicates()
