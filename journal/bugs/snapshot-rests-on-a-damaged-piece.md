@@ -10,4 +10,7 @@ The manual admitted it, and a model's review of the known issues listed it.
 
 **Cost.** Each snapshot reads its whole size from the repository, so one with nothing new takes about as long as the first. It still stores only what is new. The rates were not measured again.
 
-**Left.** A folder's pieces may be read from the page cache. One that rots later harms every snapshot that shares it.
+**The page cache (J2).** A folder's pieces were read back from memory, so what the disk had made of them went unseen. Each read now first has Linux drop its copy (`BlobStoresTest.aBlobThatWasJustWritten…`, by the bytes that the thread fetches from disks).
+So a snapshot reads its whole size from the repository's disk. That was not timed.
+
+**Left.** A piece that rots later harms every snapshot that shares it, as sharing must. `"incremental": false` shares none.

@@ -2,6 +2,7 @@ package io.cutline.snapshot.store;
 
 import io.cutline.core.ErrorCode;
 import io.cutline.core.disk.Durable;
+import io.cutline.core.disk.PageCache;
 import io.cutline.core.settings.NodeSetting;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -92,6 +93,8 @@ record FolderStore(Path folder, Optional<String> flaw) implements BlobStore {
 
     @Override
     public <T> Optional<T> read(String key, IOFunction<InputStream, T> reader) throws IOException {
+        // A snapshot vouches for each piece that it has read, so that must be what the disk has.
+        PageCache.evict(folder.resolve(key));
         try (InputStream in = Files.newInputStream(folder.resolve(key))) {
             return Optional.of(reader.apply(in));
         } catch (NoSuchFileException _) {

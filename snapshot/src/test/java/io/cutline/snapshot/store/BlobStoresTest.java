@@ -2,15 +2,19 @@ package io.cutline.snapshot.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.cutline.metadata.Repository;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Properties;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,6 +28,27 @@ class BlobStoresTest {
     private BlobStore open(String type, Map<String, String> settings) throws IOException {
         return new BlobStores(Optional.of(Files.createDirectories(disk.resolve("root"))))
                 .open(new Repository("r", type, settings));
+    }
+
+    @Test
+    void aBlobThatWasJustWrittenIsReadFromTheDiskAndNotFromMemory() throws IOException {
+        Path counters = Path.of("/proc/thread-self/io");
+        assumeTrue(Files.exists(counters)
+                && List.of("ext4", "xfs").contains(Files.getFileStore(disk).type()));
+        BlobStore store = open("fs", Map.of("location", "r"));
+        byte[] piece = new byte[4 << 20];
+        store.write("data/x/y", piece, piece.length);
+        long before = bytesFromDisks(counters);
+
+        assertThat(store.read("data/x/y", InputStream::readAllBytes)).contains(piece);
+
+        assertThat(bytesFromDisks(counters) - before).isGreaterThanOrEqualTo(piece.length);
+    }
+
+    private static long bytesFromDisks(Path counters) throws IOException {
+        Properties values = new Properties();
+        values.load(new StringReader(Files.readString(counters)));
+        return Long.parseLong(values.getProperty("read_bytes"));
     }
 
     @Test
