@@ -59,4 +59,3 @@ That was not profiled. Each replica's log is replayed, and its files are read fo
 - Aliases, views and named cuts are not taken back. Two sides of a split become two indices, and merging them is the operator's work.
 - A node that is nearly out of room keeps no deleted replica, since a deletion must mend a full disk. That began at 9 GB free, to leave room for spills and restores. Now it is 768 MB, and a spill that needs more asks for it.
 - A shard's transfer begins again after a failure, since equal replicas have different files.
-- A side in `forgotten/` passes for whole, as that side, once the metadata has forgotten the deletion.

@@ -406,6 +406,13 @@ public record ClusterState(
         });
     }
 
+    /** Whether an index of this name and uuid, which is not listed, may have been deleted. Only the last deletions are remembered. */
+    public boolean mayHaveDeleted(String name, UUID index) {
+        return deleted.contains(index)
+                || deleted.size() >= DELETIONS_REMEMBERED
+                || deletedNames.filter(names -> names.mayInclude(name)).isPresent();
+    }
+
     public ClusterState withDeletedName(IndexInfo index) {
         return with(next -> next.deletedNames =
                 Optional.of(deletedNames.orElse(DeletedNames.NONE).with(index)));

@@ -66,7 +66,7 @@ public final class Adoptions {
             throw (survey.troubles().isEmpty() ? ErrorCode.INDEX_NOT_FOUND : ErrorCode.UNAVAILABLE)
                     .error(join(List.of("no replica of [" + request.source() + "] was found"), survey.troubles()));
         }
-        boolean wantsItsEnd = state.deleted().contains(source) && request.from().equals("*");
+        boolean wantsItsEnd = request.from().equals("*") && mayHaveEnded(source, survey, state);
         AdoptionPlan plan = AdoptionPlan.of(survey.copies(), survey.silent(), request.shards(), wantsItsEnd);
         requireWhole(request, plan.adoption().doubts(), survey.troubles());
         LOG.info(
@@ -79,6 +79,17 @@ public final class Adoptions {
                 .restoredFrom(Restoring.byAdoption(request.source(), source, plan.adoption()));
         parts.node().admin().submitPlanned(now -> create(unplaced, now)).join();
         return unplaced;
+    }
+
+    /** If the index is still there, or was never here, its replicas in forgotten/ can only be wanted as a side of an override. */
+    private static boolean mayHaveEnded(UUID source, AdoptionSurvey survey, ClusterState state) {
+        String name = survey.copies().stream()
+                .flatMap(copy -> copy.replica().definition().stream())
+                .map(IndexInfo::name)
+                .findFirst()
+                .orElse("");
+        return state.indices().values().stream().noneMatch(index -> index.uuid().equals(source))
+                && state.mayHaveDeleted(name, source);
     }
 
     private static IndexInfo resume(IndexInfo index, UUID source, Request request) {

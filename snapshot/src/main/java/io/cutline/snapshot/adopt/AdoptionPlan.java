@@ -67,7 +67,8 @@ public record AdoptionPlan(IndexSettings settings, Mapping mapping, int lastEpoc
         if (chosen.stream().map(Copy::isForgotten).distinct().count() > 1) {
             doubts.add("some shards are from forgotten/ and some from deleted/, so they may be of different times");
         } else if (wantsItsEnd && chosen.getFirst().isForgotten()) {
-            doubts.add("the best replicas are in forgotten/, and the index went on without them until it was deleted");
+            doubts.add(
+                    "the best replicas are in forgotten/, and the index went on without them if it was deleted later");
         }
         if (chosen.stream()
                 .flatMap(copy -> copy.replica().definition().stream())
