@@ -34,3 +34,8 @@ That costs disk, and deleted documents stay readable to the node's account for t
 
 A write or a change that lay in a link for under 2 s still replaced its client's next one, and outlived a `_delete_by_query`. 09c368c4 showed each in 3 of 3 tries
 (`repro/fixed/write_in_a_slow_link_outlives_its_client.py`). [Tickets](../tickets.md) end that, once the node has seen the connection close.
+
+## A named cut
+
+Its deletion was not bound to what the node knew, so one that had waited at a paused node could release the next cut of that name (`held_delete_releases_the_next_cut.py`). It now goes by `KnownIndices`, as an index's does (`LateChangesTest.norANamedCut`).
+One that a proxy holds back itself still releases it. To keep a deleted cut for a day would keep its rows and block its indices' deletion, so it needs a way to list and purge such cuts, which is a feature.

@@ -143,6 +143,23 @@ class LateChangesTest {
     }
 
     @Test
+    void norANamedCut() {
+        SimNode node = sim.node("n2").orElseThrow();
+        node.pause();
+        var cut = new NamedCut("c", new UUID(0, 3), NamedCut.Status.MAKING, 1, 1, 1, List.of(), Map.of(), 0);
+        submit("n0", new Command.ChangeCuts(new CutChange.Begin(cut)));
+        sim.run(Duration.ofSeconds(5));
+        node.resume();
+        sim.run(Duration.ofSeconds(1));
+        assertThat(clients.get("n2").state().namedCuts()).hasSize(1);
+        assertThat(known.get("n2").cutMeantBy("c", node.nanoTime())).isEmpty();
+
+        sim.run(Duration.ofSeconds(3));
+
+        assertThat(known.get("n2").cutMeantBy("c", node.nanoTime())).contains(cut.pin());
+    }
+
+    @Test
     void anIndexThatIsMadeAfterAPauseIsMeantByAnyRequestThatIsReadLater() {
         SimNode node = sim.node("n2").orElseThrow();
         node.pause();
@@ -155,6 +172,17 @@ class LateChangesTest {
 
         assertThat(known.get("n2").meantBy("i", earlierNanos)).isEmpty();
         assertThat(known.get("n2").meantBy("i", node.nanoTime())).contains(index.uuid());
+    }
+
+    @Test
+    void aDeletionThatIsNoLongerRecordedMayStillHaveHappened() {
+        IndexInfo index = create(new UUID(0, 2));
+        ClusterState state = new Command.DeleteIndex("i").applyTo(replica.state());
+        state = state.withoutRecordOf(_ -> true);
+
+        assertThat(state.deleted()).isEmpty();
+        assertThat(state.mayHaveDeleted("i", index.uuid())).isTrue();
+        assertThat(state.mayHaveDeleted("other", new UUID(0, 3))).isFalse();
     }
 
     @Test

@@ -72,6 +72,11 @@ final class ClusterPinHost implements PinHost {
     }
 
     @Override
+    public Optional<UUID> meantBy(String name, long readNanos) {
+        return node.knownIndices().cutMeantBy(name, readNanos);
+    }
+
+    @Override
     public CompletableFuture<Long> change(CutChange change) {
         return node.metadata()
                 .submit(new Command.ChangeCuts(change))

@@ -97,6 +97,11 @@ public final class NamedCuts {
         });
     }
 
+    /** The pin of the cut of this name, unless that may be newer than a request that was read at that time. */
+    public Optional<UUID> meantBy(String name, long readNanos) {
+        return host.meantBy(name, readNanos);
+    }
+
     /** @param wanted picks the cuts, each with only those of its indices that are to be shown */
     public CompletableFuture<CutList> list(Function<ClusterState, List<NamedCut>> wanted) {
         return newestState().thenCompose(state -> {

@@ -8,6 +8,7 @@ import io.cutline.metadata.IndexInfo;
 import io.cutline.shard.ShardPins;
 import io.cutline.shard.Write;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
@@ -22,6 +23,9 @@ interface PinHost {
     CompletableFuture<ClusterState> sync();
 
     boolean leadsMetadata();
+
+    /** See {@link io.cutline.cluster.meta.KnownIndices#cutMeantBy}. */
+    Optional<UUID> meantBy(String name, long readNanos);
 
     /** Gives the version of a state that shows it, which every responsive node then has. */
     CompletableFuture<Long> change(CutChange change);

@@ -16,6 +16,7 @@ import io.cutline.metadata.FormerNames;
 import io.cutline.metadata.GroupInfo;
 import io.cutline.metadata.IndexInfo;
 import io.cutline.metadata.IndexSettings;
+import io.cutline.metadata.NamedCut;
 import io.cutline.shard.Pins;
 import io.cutline.shard.ShardPins;
 import io.cutline.shard.Write;
@@ -29,6 +30,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -183,6 +185,11 @@ final class PinWorld {
         @Override
         public boolean leadsMetadata() {
             return leader == number || (callsFail && random.nextInt(20) == 0);
+        }
+
+        @Override
+        public Optional<UUID> meantBy(String name, long readNanos) {
+            return NamedCut.called(name, state()).map(NamedCut::pin);
         }
 
         @Override

@@ -27,6 +27,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.UUID;
 
 /** Named cuts. One takes disk and keeps its indices from being deleted, so only an admin of them all may make or delete it. */
 public final class CutEndpoints {
@@ -100,7 +101,17 @@ public final class CutEndpoints {
 
     private Reply delete(Request request) {
         request.requireNoBody();
-        cuts.delete(NamedCut.checkName(request.segment("name")), cut -> requireAdminOf(cut, request.caller()))
+        String name = NamedCut.checkName(request.segment("name"));
+        Optional<UUID> meant = cuts.meantBy(name, request.client().requestReadNanos());
+        cuts.delete(name, cut -> {
+                    requireAdminOf(cut, request.caller());
+                    if (!meant.equals(Optional.of(cut.pin()))) {
+                        throw ErrorCode.UNAVAILABLE.error(
+                                "cut [",
+                                name,
+                                "] may be newer than this request, so nothing was changed. Send it again if it is meant for that cut");
+                    }
+                })
                 .join();
         return Reply.acknowledged();
     }
