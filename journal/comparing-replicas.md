@@ -23,7 +23,7 @@ A node whose replica differs a second time waits a minute, and twice as long eac
 | a restart, or a snapshot | The commit has the hash at its own index. Shards commit one after another, so no digest is noted while one is ahead of the replay |
 | a restore or an adoption | `Rewind` begins every voter's hash at 0, whichever replica the files came from |
 | a salvage | One replica goes on, and all others begin from its snapshot |
-| mixed builds | Nothing is hashed or asked below level 10. `ReplicaDigestsTest` pins a digest, so a later build cannot change it unawares |
+| mixed builds | Nothing is hashed below level 10, so only numbers and counts are compared until then. `ReplicaDigestsTest` pins a digest, so a later build cannot change it unawares |
 
 ## Options
 

@@ -31,4 +31,5 @@ Now only "no such file" counts. `aMarkThatCannotBeLookedUp…` failed before.
 
 **What it cost.** About 550 lines more, where the review expected a few less. An open replica looks up four more marks every 400 ms.
 
-**What is left.** A crash between setting files aside and stamping their successor loses the stamp. If the metadata has also forgotten that the group started, the blank is then marked whole. The files that were set aside are still deleted only with proof.
+**Its rest.** A crash between setting files aside and stamping their successor lost the stamp. If the metadata had also forgotten that the group started, the blank was then marked whole.
+Now the stamp of files in `damaged/` or `forgotten/` counts too, which needs no order of writes. `ReplicaLifeTest.aCrashAfterAnyStepOfARebuild…` failed without that.

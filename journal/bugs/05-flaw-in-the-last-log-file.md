@@ -33,5 +33,4 @@ acknowledged lies within the mark, and a flaw there is damage, however it looks.
 
 That costs a group with one voter a second sync, after the log's, for each batch of committed entries. On a busy machine, one client's median write to one node took 33 and 38 ms, against 29 and 33 ms on f5f98ea. Throughput was not timed. Groups with more voters are as they were.
 
-**Left.** With no mark, as at the first start on a folder of an older build or if the mark is damaged too, such a flaw is still cut off with the warning and the copy. Those files are byte for byte what a power cut can leave with
-nothing acknowledged, and the replica must then start (`DamageTest.expectedToFail…`). If a cut held those writes, SQL says that they are lost.
+**With no mark** such a flaw was still cut off. Now a lone voter then takes no flaw for a tear (`DamageTest.withoutItsMarkALoneVoterTakesNoFlawForATear`). `flipped_log_byte_drops_acknowledged_writes.py mark` damages both on a cluster of one node.

@@ -30,8 +30,15 @@ and after `finish-upgrade` a mark in the data folder, which `salvage` reads too.
 
 **The cost.** Two or three bytes an entry. Nothing was timed.
 
-**Left.** Each takes such a format too.
-- A cluster that runs 5ab525a0 at level 8 is taken for one of 09c368c4, so that upgrade must be finished first.
-- A node that joins with an empty disk after `finish-upgrade` has no mark. If it is sent the log from before the upgrade, and not a snapshot, it reads that as level 9.
-
 From level 10 on [replicas are compared](../comparing-replicas.md), so one that parts from most voters in such a way is closed within seconds, and rebuilt from a snapshot.
+
+## The rest
+
+| what was left | fix | test |
+| --- | --- | --- |
+| A node that joined with an empty disk after `finish-upgrade` had no mark, and read the log from before as level 9 | Greetings carry the mark, and an empty folder takes it | `LevelFloorTest.anEmptyFolderLearns…`, `DataFolderTest.soDoesThat…` |
+| Nothing was compared before `finish-upgrade`, which may be days away | The calls are `early`. A node of an earlier build refuses them, and counts as silent | `ConsistencyCheckTest.replicasAreComparedBefore…` |
+| A restart forgot after which entry a replica had differed, and how often. Its blank was then filled at once, from the log | The mark on disk and the copies in `forgotten/` tell both. Each peer must have a checkpoint from as far as it had got at the restart. That is asked only once peers have answered | `ConsistencyCheckTest.aRestartForgets…`, and `DivergedReplicaTest`, which now kills that node |
+| A crash between setting it aside and marking its blank did the same | A blank is marked whenever such a copy is there | `ReplicaLifeTest.aCrashAfterAnyStepOfARebuild…` |
+
+**Left.** A cluster that runs 5ab525a0 at level 8 is taken for one of 09c368c4, since the two wrote the same bytes and read them differently. So that upgrade must be finished first.

@@ -18,3 +18,12 @@ So both go on (`lasting`). Documents are safe so far, since each group has its m
 That was staged on real nodes. The side that was kept took over none of the other's new indices, not even one with the name of its own.
 
 It is now part of the fault model, and [`adopt`](../adopt.md) takes that side's writes back, which `lasting` checks.
+
+## What the command can see
+
+The proof holds for the node, and not for `cutline admin`, which runs elsewhere. So it first asks the node for the other voters' HTTP addresses, and each of those for its health. It refuses if one of the same cluster has a leader, and the node has none.
+That catches a partition of the nodes' own links (`command`, `AdminCommandTest.aLossOfMetadata…`). It costs up to 5 s beside a voter that hangs. The REST call asks nobody more, as before.
+
+`rejoin` now saves the users, roles, aliases, views and templates of the side that it leaves, in a file that it names (`lasting`). Passwords are left out, since no call takes a hash back.
+
+**Left.** A partition that hides the majority from the operator too.

@@ -40,4 +40,7 @@ Searching the folder for manifests would hold up nothing, but would only move th
 
 **Cost.** A deleted snapshot's own files stay for a day. A sweep makes one more list.
 
-**Left.** Files go if a snapshot is missing from the list of names in two sweeps a day apart, with none between, or if every one of its blobs is hidden at once while a base's day is over. A 09c368c4 node that sweeps the same repository keeps no day.
+**An attempt that was undone.** To outlast two sweeps that both miss a name, a folder with an outcome and no client's note was kept until `_cleanup?purge`.
+But a purge writes no note, so one that a loss of power cuts short leaves just such a folder, and it then stayed for good: `noDeletionAndNoLossOfPowerHarmsASnapshot` found the leak at its first seed.
+
+**Left.** Files go if a snapshot is missing from the list of names in two sweeps a day apart, with none between, or if every one of its blobs is hidden at once while a base's day is over (`ArchiveSimulationTest.expectedToFail…`). Both take a store that denies a blob which it has. A 09c368c4 node that sweeps the same repository keeps no day.

@@ -1,6 +1,7 @@
 """A damaged file is found by its checksum, and an only replica that is damaged leaves its index red until an operator accepts the loss
 (docs/operating/operations.md, journal/placement.md). But one flipped byte early in the newest log file of a lone replica makes the node delete every
-later entry, sound and synced as they are: the acknowledged documents are gone, health is green, and their sequence numbers are given out again."""
+later entry, sound and synced as they are: the acknowledged documents are gone, health is green, and their sequence numbers are given out again.
+With `mark` the entry is zeroed to the end of its sector, as by a tear, and the commit mark is damaged too."""
 import glob, sys
 from lib import *
 
@@ -11,7 +12,9 @@ with Cluster(1, "512m", "-Dcutline.cores=2") as c:
     logs = [f for f in glob.glob(c.nodes[0]["data"] + "/groups/**/log_inprogress_*", recursive=True) if b"document-10-" in open(f, "rb").read()]
     if len(acknowledged) != 200 or len(logs) != 1: print("could not stage:", len(acknowledged), logs); sys.exit(2)
     with open(logs[0], "r+b") as f:
-        f.seek(f.read().index(b"document-10-")); f.write(b"D")
+        f.seek(f.read().index(b"document-10-")); f.write(bytes(1024) if "mark" in sys.argv else b"D")
+    for mark in glob.glob(logs[0].split("/log/")[0] + "/log/committed") if "mark" in sys.argv else []:
+        with open(mark, "r+b") as f: f.write(b"damaged!")
     c.start(0)
     health = c.call(0, "GET", "/_cluster/health?wait_for_status=green&timeout=20s")[1]
     say("health:", health.get("status"), health.get("problems"))

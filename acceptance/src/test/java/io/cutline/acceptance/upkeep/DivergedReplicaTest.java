@@ -6,9 +6,11 @@ import static org.awaitility.Awaitility.await;
 import io.cutline.harness.local.LocalCluster;
 import io.cutline.planted.PlantedBug;
 import io.cutline.tools.client.RestClient;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Node n1 misreads one number whenever it parses it, so only a snapshot can mend its replica. */
@@ -28,6 +30,10 @@ class DivergedReplicaTest {
             rest.put("/t/_doc/misread", "{\"n\": 777}").require();
             rest.put("/t/_doc/sound", "{\"n\": 1}").require();
 
+            // It must not forget, while it waits for a snapshot from after that write.
+            await().atMost(PATIENCE).until(() -> isMarked(cluster));
+            cluster.kill(1);
+            cluster.startNode(1);
             await().atMost(PATIENCE).until(() -> health(rest).contains("node n1 had replicas whose rows differed"));
             cluster.awaitGreen();
 
@@ -44,6 +50,14 @@ class DivergedReplicaTest {
                     .singleElement()
                     .satisfies(kept -> assertThat(kept.toPath().resolve("log")).isDirectory());
         }
+    }
+
+    private static boolean isMarked(LocalCluster cluster) {
+        return Stream.of("groups", "forgotten")
+                .flatMap(place -> Stream.ofNullable(
+                        Path.of(cluster.node(1).data(), place).toFile().listFiles()))
+                .flatMap(Stream::of)
+                .anyMatch(replica -> Files.exists(replica.toPath().resolve("diverged")));
     }
 
     private static String health(RestClient rest) {

@@ -310,6 +310,28 @@ class ArchiveSimulationTest {
     }
 
     @Test
+    void expectedToFailASnapshotWhoseNameIsHiddenFromSweepsADayApartKeepsItsFiles() throws IOException {
+        SnapshotName b = borrowerOfAPurgedOne();
+        Set<String> needed = neededKeys();
+        BlobStore misled = new Hiding(new MemoryStore(blobs, () -> {}), Set.of(b.key()), Hiding.From.BOTH);
+        Archive later = new Archive(misled, InstantSource.offset(InstantSource.system(), DeletionNote.KEEP_FOR));
+        new Archive(misled).sweep(List::of);
+        later.sweep(List::of);
+        assertThat(blobs.keySet().containsAll(needed)).isFalse();
+    }
+
+    /** No sweep can tell this repository from one that never had the snapshot. */
+    @Test
+    void expectedToFailASnapshotOfWhichEveryBlobIsHiddenKeepsWhatItBorrowed() throws IOException {
+        SnapshotName b = borrowerOfAPurgedOne();
+        Set<String> needed = neededKeys();
+        Set<String> own = Set.copyOf(Sets.filter(blobs.keySet(), key -> key.contains(b.id().toString())));
+        BlobStore misled = new Hiding(new MemoryStore(blobs, () -> {}), own, Hiding.From.BOTH);
+        new Archive(misled, InstantSource.offset(InstantSource.system(), DeletionNote.KEEP_FOR)).sweep(List::of);
+        assertThat(blobs.keySet().containsAll(needed)).isFalse();
+    }
+
+    @Test
     void filesOfNoKnownSnapshotHoldUpSweepsForADay() throws IOException {
         borrowerOfAPurgedOne();
         UUID unknown = observer.put(new UUID(2, 2), new byte[1], 1).owner();
