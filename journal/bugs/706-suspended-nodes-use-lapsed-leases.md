@@ -28,4 +28,32 @@ Refusing instead would stop every write whenever the metadata lacks a majority.
 
 **The cost.** Where most voters are up to a second away, writes and queries wait a round trip to them, beside their own work. When most voters fall silent, each node's requests stall once for 3 s, where it was at most 1 s. Nothing was timed.
 
-**Left.** A lapsed lease is still used if the woken nodes reach too few voters for 3 s, or only voters that have restarted meanwhile, or had found the voters slow before they were suspended. Above 16 nodes, so is a leader's whose voucher woke with it.
+## The rest
+
+That fix let everything go on once the voters had been silent for 3 s, or slow, and then took one peer's word. But promise 8 covers only documents, and the logins that they need.
+
+| what a lease decides | if too few voters answer |
+| --- | --- |
+| an alias, or a query | It is refused after 4 s. A lease that was asked for after the request came will do instead, since a node may reach the metadata only through relays |
+| a login, or the reply of an only replica | Every peer must answer, but for those that are dead, over 5 s away, or silent for 3 s. A silent one still gets 0.2 s each time, since it may be back |
+| the reply of a leader with followers | The same, but peers over a second away are passed over, or 865 would return |
+
+- **Above 16 nodes** leaders now ask the voters too, in shared rounds that are 0.25 ms apart for each node. So the voters get at most 4,000 rounds a second. Only voters count as peers in reach there.
+- **A voter whose clock has begun again** knows nothing of a stop. It counts once the others have vouched for a time after it was first heard, or for a later lease.
+- **Waits no longer add up.** Every node probes the peers that it has not heard twice a second, so a request's sender and its leader find them silent at about the same time.
+- **Ages no longer gain an hour when all peers restart.** A clock is named by the machine's boot, and no longer by the process. If all those machines reboot, a named cut's age is `null`.
+- A reply to a call that was out while a loss was found used to be dropped. Beside one peer with a fast clock, no distant voter would then ever have counted. Such a reply now counts, and only errs high.
+
+**Tests.** The cases of `SecondClockTest` from `withTooFewVoters…` on, and `two_suspended_nodes_lose_writes.py 4500`.
+
+**The cost.** A node that reaches too few voters refuses SQL and aliases at once, where it served them for 10 s. Its documents take 0.2 s longer while those voters are silent and not dead.
+Among 48 nodes a write's reply may wait 12 ms for its round. That was not run on real machines.
+
+## Why the rest cannot go
+
+Let a node N hold a write lease, and get a write at time 0. Promise 8 makes it acknowledge the write by some time T, even if it hears no voter. Let W be the nodes that it has heard by then.
+Change the run: just before time 0, N and W are suspended with their clocks for two minutes, `accept-data-loss` gives N up, and every message from another node then takes longer than T. N sees the same, and acknowledges the write.
+So any T leaves such a run, and the narrowest rule is that W be every node that answers within T. The run then needs every clock in N's reach to stop, which the fault model excepts.
+T is 3 s, since promise 6 gives writes 5 s to resume. `SecondClockTest.expectedToFail…` and the script's `loss 4500` show it.
+
+Two cases are wider than that proof. Above 100 nodes a leader still goes by its quorum or one peer, since 1,000 small nodes cannot all probe five voters. And a leader with followers does not wait for peers that were over a second away before the stop.

@@ -20,9 +20,9 @@ public interface MetadataView {
         return sync();
     }
 
-    /** As {@link #leased}, once a peer in reach has vouched for this node's clock. For a caller that does not see to that itself. */
+    /** As {@link #leased}, once the metadata's voters have vouched for this node's clock. For a caller that does not see to that itself. */
     default CompletableFuture<ClusterState> surelyLeased() {
-        return otherClocks().catchUp().get().thenCompose(_ -> leased());
+        return otherClocks().vouchForNames().thenCompose(_ -> leased());
     }
 
     /** Whether {@link #leased} would complete at once. Every statement asks, so a node must answer without waiting for a lease. */

@@ -2,14 +2,16 @@ package io.cutline.metadata;
 
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 
 /** What other clocks say of this node's. A hypervisor can stop that, and a cut or a lease would then seem younger than it is. */
 public interface OtherClocks {
     String UNVOUCHED = "this node reaches no other, so it cannot be sure how old its cuts are";
 
-    /** A lease serves without the metadata, so whatever it decides goes on after this long with no word from the others. */
+    /** Documents are served without the metadata. So they, and the logins that they need, go on without a peer that is silent for this long. */
     Duration CATCH_UP_PATIENCE = Duration.ofSeconds(3);
+
+    /** Whatever else a lease decides is refused after this long. */
+    Duration VOTERS_PATIENCE = Duration.ofSeconds(4);
 
     /** A quorum that is too slow to confirm its leader may still commit. */
     Duration SLOW_QUORUM_PATIENCE = Duration.ofSeconds(4);
@@ -30,21 +32,30 @@ public interface OtherClocks {
         return nanos + summedLossSince(Long.MIN_VALUE);
     }
 
+    /** False if {@link #lostNanosSince} has had to guess, since no clock that it knows of reaches back so far. */
+    default boolean isAllKnownSince(long nanos) {
+        return true;
+    }
+
+    /** The metadata's leader has granted both leases, for a request that was sent at that reading. The state that came with them is in view. */
+    default void noteRenewal(long askedNanos) {}
+
     /** Begins to find out whether all is known. Call it before reading an age or a lease, and ask for the outcome before anyone is told. */
     default Check check() {
         return Check.NONE;
     }
 
     /**
-     * As {@link #check}, by peers that meet every majority of the metadata's voters. It goes on even on a node that reaches nobody. Read the
-     * lease once the future has completed.
+     * Before a lease decides what a name means. It takes peers that meet every majority of the metadata's voters, or a new lease, and
+     * otherwise fails with UNAVAILABLE. Read the lease once it has completed.
      */
-    default Supplier<CompletableFuture<?>> catchUp() {
-        return catchUpBy(areOutOfReach() ? Check.NONE : check());
+    default CompletableFuture<?> vouchForNames() {
+        return check().outcome(VOTERS_PATIENCE);
     }
 
-    static Supplier<CompletableFuture<?>> catchUpBy(Check check) {
-        return () -> check.outcome(CATCH_UP_PATIENCE).exceptionally(_ -> false);
+    /** The same for a login, but it never fails. If the voters are away, every peer in reach will do. */
+    default CompletableFuture<?> catchUp() {
+        return CompletableFuture.completedFuture(null);
     }
 
     /** True once every loss from before that reading is known. False if no peer has answered in time. It asks none if replies have shown it. */
@@ -52,12 +63,13 @@ public interface OtherClocks {
         return CompletableFuture.completedFuture(true);
     }
 
-    /** As {@link #vouchFor}, before a lease decides a reply. In a small cluster it waits for voters too. It goes on even with nobody in reach. */
-    default CompletableFuture<?> catchUpWith(long nanos) {
+    /** As {@link #catchUp}, before a lease decides the reply to a request that a leader had at that reading. */
+    default CompletableFuture<?> catchUpWith(long nanos, boolean hasFollowers) {
         return vouchIfInReach(nanos);
     }
 
-    private CompletableFuture<?> vouchIfInReach(long nanos) {
+    /** As {@link #vouchFor}, but it goes on with nobody in reach. */
+    default CompletableFuture<?> vouchIfInReach(long nanos) {
         return areOutOfReach() ? CompletableFuture.completedFuture(null) : vouchFor(nanos, CATCH_UP_PATIENCE);
     }
 
@@ -79,7 +91,7 @@ public interface OtherClocks {
     interface Check {
         Check NONE = _ -> CompletableFuture.completedFuture(true);
 
-        /** False if more time had been lost than was known when it began. Fails with UNAVAILABLE if no peer answers. */
+        /** False if more time had been lost than was known when it began. Fails with UNAVAILABLE if too few peers answer. */
         CompletableFuture<Boolean> outcome(Duration patience);
     }
 }

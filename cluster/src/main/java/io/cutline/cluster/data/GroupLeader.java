@@ -191,7 +191,7 @@ final class GroupLeader {
         }
         // A quorum's replies have their clocks in them. An only voter has to ask.
         Function<Reply, CompletableFuture<Reply>> checks = reply -> otherClocks
-                .catchUpWith(cameNanos)
+                .catchUpWith(cameNanos, status.members().size() > 1)
                 .thenCompose(_ -> lastCheck.apply(
                         passesAFailedWrite.getAsBoolean() ? sendAgain(request, Reason.BEHIND_A_FAILED_WRITE) : reply));
         boolean hasHadItsTurn = request.operation() instanceof Operation.Get get && get.hasHadItsTurn();

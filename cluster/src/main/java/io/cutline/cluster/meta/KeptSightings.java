@@ -56,7 +56,7 @@ public final class KeptSightings {
 
     private void writeIfChanged() {
         Map<UUID, Long> sightings = Map.copyOf(Maps.transformValues(
-                metadata.cutSightings().all(),
+                Maps.filterValues(metadata.cutSightings().all(), metadata.otherClocks()::isAllKnownSince),
                 since -> since - metadata.otherClocks().lostNanosSince(since)));
         if (sightings.equals(written)) {
             return;

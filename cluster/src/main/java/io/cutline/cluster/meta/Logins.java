@@ -146,7 +146,7 @@ public final class Logins {
      * reply of any peer, for its clock. Fails with UNAVAILABLE on a node that has no write lease, or reaches no majority of any group.
      */
     public CompletableFuture<Void> current() {
-        return catalog.otherClocks().catchUp().get().thenCompose(_ -> leased());
+        return catalog.otherClocks().catchUp().thenCompose(_ -> leased());
     }
 
     private CompletableFuture<Void> leased() {

@@ -285,6 +285,7 @@ public final class MetadataClient implements MetadataView {
     public Optional<Duration> listedFor(NamedCut cut) {
         return cutSightings
                 .of(cut)
+                .filter(otherClocks::isAllKnownSince)
                 .map(since -> Duration.ofNanos(scheduler.nanoTime() - since + otherClocks.lostNanosSince(since)));
     }
 
@@ -430,6 +431,9 @@ public final class MetadataClient implements MetadataView {
                         answer -> {
                             lease.extend(askedNanos, Duration.ofMillis(answer.leaseMillis()));
                             writeLease.extend(askedNanos, Duration.ofMillis(answer.writeLeaseMillis()));
+                            if (answer.leaseMillis() > 0) {
+                                otherClocks.noteRenewal(askedNanos);
+                            }
                             // It may have been deposed without knowing, so the other voters get their turn.
                             if (answer.mayBeDeposed()) {
                                 throw ErrorCode.UNAVAILABLE.error("no quorum has lately confirmed the node asked");

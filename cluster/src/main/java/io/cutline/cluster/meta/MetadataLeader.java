@@ -250,7 +250,7 @@ final class MetadataLeader {
         long cameNanos = scheduler.nanoTime();
         return sharedCheck()
                 .thenAccept(MetadataLeader::requireConfirmed)
-                .thenCompose(_ -> otherClocks.catchUpWith(cameNanos))
+                .thenCompose(_ -> otherClocks.vouchIfInReach(cameNanos))
                 .thenComposeAsync(_ -> decisionsDueBy(timeAt(cameNanos)), scheduler)
                 .thenApplyAsync(_ -> stateHistory.stateUpdateFor(held, stateToGive()), scheduler);
     }

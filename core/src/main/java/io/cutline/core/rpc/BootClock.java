@@ -3,10 +3,16 @@ package io.cutline.core.rpc;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
+import java.io.IOException;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -17,6 +23,7 @@ import java.util.concurrent.atomic.AtomicLong;
 @SuppressWarnings("restricted")
 public final class BootClock {
     private static final boolean LINUX = System.getProperty("os.name").equals("Linux");
+    private static final Path BOOT = Path.of("/proc/sys/kernel/random/boot_id");
     private static final int CLOCK_BOOTTIME = 7;
     private static final AtomicLong LAST = new AtomicLong(Long.MIN_VALUE);
 
@@ -37,6 +44,16 @@ public final class BootClock {
      */
     public static long nanoTime() {
         return LAST.accumulateAndGet(read(), (last, read) -> Math.max(last + 1, read));
+    }
+
+    /** Names a node's clock. It lasts through restarts of the process where Linux names its boots, since the clock goes on through those. */
+    public static long idOf(String node) {
+        try {
+            byte[] name = (Files.readString(BOOT) + node).getBytes(StandardCharsets.UTF_8);
+            return UUID.nameUUIDFromBytes(name).getLeastSignificantBits();
+        } catch (IOException notLinux) {
+            return new SecureRandom().nextLong();
+        }
     }
 
     private static long read() {

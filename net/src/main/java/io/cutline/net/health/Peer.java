@@ -436,6 +436,11 @@ public final class Peer {
         transport.call(node, PeerHealth.PING, new PeerHealth.Ping(List.of()), PATIENT_PROBE_TIMEOUT);
     }
 
+    /** Its answer counts for {@link SecondClock}, however late it is. */
+    void probeForItsClock() {
+        transport.call(node, PROBE, Rpc.Empty.INSTANCE, PATIENT_PROBE_TIMEOUT);
+    }
+
     private synchronized void answeredOnQueryLane() {
         queryAnsweredNanos = clock.nanoTime();
     }

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.LongSupplier;
 
 /**
@@ -42,6 +43,7 @@ final class PeerClocks {
     private volatile long vouchedNanos = Long.MIN_VALUE;
     private final LatestTwo twice = new LatestTwo();
     private long steppedNanos = Long.MIN_VALUE;
+    private volatile long unknownUntilNanos = Long.MIN_VALUE;
 
     /** @param votersVouchedNanos as {@link #vouchedNanos}, even if several peers have stood still together with this node */
     PeerClocks(LostTime lost, LongSupplier votersVouchedNanos) {
@@ -69,11 +71,17 @@ final class PeerClocks {
         twice.raiseSecondTo(vouchedNanos);
     }
 
-    /** False if the reading says nothing. */
-    boolean hear(ClockReading reading, long nowNanos) {
+    /** What was lost before this reading is not known at all, and counts as an hour. From any thread. */
+    long unknownUntilNanos() {
+        return unknownUntilNanos;
+    }
+
+    /** Gives the time since which that clock has been known, unless the reading says nothing. */
+    OptionalLong hear(ClockReading reading, long nowNanos) {
         // A call that was under way during a stop may have been answered on either side of it.
-        if (reading.sentNanos() <= steppedNanos) {
-            return false;
+        boolean mayBeEarlier = reading.sentNanos() <= steppedNanos;
+        if (mayBeEarlier && !byClock.containsKey(reading.clock())) {
+            return OptionalLong.empty();
         }
         Witness witness = witness(reading, nowNanos);
         long most = reading.peerNanos() - reading.sentNanos();
@@ -90,9 +98,10 @@ final class PeerClocks {
             // Or each of them would tell of the same stop.
             byClock.values().forEach(other -> other.leadNanos += gain);
         }
-        if (hasGained || most < witness.leadNanos) {
-            witness.leadNanos = most;
-            witness.errorNanos = most - least;
+        long highest = mayBeEarlier && !hasGained ? most + lost.since(reading.sentNanos()) : most;
+        if (hasGained || highest < witness.leadNanos) {
+            witness.leadNanos = highest;
+            witness.errorNanos = highest - least;
         }
         witness.quickestNanos = Math.min(witness.quickestNanos, most - least);
         if (witness.sinceNanos <= vouchedNanos) {
@@ -101,7 +110,7 @@ final class PeerClocks {
         if (witness.sinceNanos <= vouchedTwiceNanos()) {
             twice.add(witness.node, reading.sentNanos());
         }
-        return true;
+        return OptionalLong.of(witness.sinceNanos);
     }
 
     private Witness witness(ClockReading reading, long nowNanos) {
@@ -128,13 +137,18 @@ final class PeerClocks {
                 .max(Comparator.comparingLong(witness -> witness.heardNanos))
                 .filter(witness -> witness.sinceNanos > vouchedNanos)
                 .ifPresent(witness -> {
-                    long toNanos = Math.max(witness.sinceNanos, steppedNanos);
-                    lost.add(vouchedNanos, toNanos, UNKNOWN_NANOS);
-                    // Those who are waiting reckoned without it.
-                    lost.add(vouchedNanos, nowNanos, 1);
-                    steppedNanos = nowNanos;
+                    writeOff(vouchedNanos, witness.sinceNanos, nowNanos);
                     vouchedNanos = witness.sinceNanos;
                 });
+    }
+
+    /** Gives up whatever is older than the end of a stretch that no clock in reach has seen. */
+    void writeOff(long fromNanos, long toNanos, long nowNanos) {
+        unknownUntilNanos = Math.max(toNanos, steppedNanos);
+        lost.add(fromNanos, unknownUntilNanos, UNKNOWN_NANOS);
+        // Those who are waiting reckoned without it.
+        lost.add(fromNanos, nowNanos, 1);
+        steppedNanos = nowNanos;
     }
 
     /** The nearest first. */

@@ -10,9 +10,11 @@ import io.cutline.net.transport.ClockReading;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -25,7 +27,7 @@ import java.util.stream.Stream;
  * only for a caller that gets no reply otherwise. Callers share their probes. Thread-safe.
  *
  * <p>The nearest peer may share this node's host, and so its stops. Where three others are up, two must therefore vouch for each {@link #check}.
- * Where a lease decides, {@link VoterClocks} must too. If those are silent or slow, they are not waited for again until they are prompt.
+ * Where a lease decides, {@link VoterClocks} must too. Only documents and logins go on without those, and then every peer in reach must vouch.
  */
 public final class SecondClock implements OtherClocks {
     /** When callers have waited this long, more peers are asked. So a peer that turns slow or dies costs about this much, once. */
@@ -36,6 +38,9 @@ public final class SecondClock implements OtherClocks {
 
     private static final int WIDEN_BY = 3;
 
+    private static final String TOO_FEW_VOTERS =
+            "this node reaches too few of the metadata's voters, so it cannot be sure that its lease on the metadata lasts";
+
     private static final long BYSTANDER_AFTER_NANOS = Duration.ofSeconds(1).toNanos();
 
     /** A caller that comes while probes are out shares the next ones, but does not wait for a distant peer to answer these. */
@@ -43,19 +48,41 @@ public final class SecondClock implements OtherClocks {
 
     private static final long WRITE_OFF_AFTER_NANOS = Duration.ofMillis(400).toNanos();
 
-    /** Voters that take longer are waited for once. A leader that waited so long for each batch would stall its shards. */
-    private static final long MOST_PROMPT_NANOS = Duration.ofSeconds(1).toNanos();
+    /** A peer that is listed as silent may be back, so each caller gives it this long. */
+    private static final long GRACE_NANOS = Duration.ofMillis(200).toNanos();
+
+    /** Witnesses are probed even while nobody waits. So all nodes find them silent at about the same time, and a request waits only once. */
+    private static final Duration MEET_EVERY = Duration.ofMillis(500);
 
     /** A voter can speak only for the time since it was first heard. */
-    private static final long MEET_VOTERS_AFTER_NANOS = Duration.ofMinutes(1).toNanos();
+    private static final Duration MEET_IN_A_CROWD_EVERY = Duration.ofMinutes(1);
+
+    /** Whose word a caller needs, besides that of some peers. */
+    private enum Need {
+        NOBODY(Duration.ZERO),
+
+        /** The voters'. Failing that, a new lease and the word of every peer in reach. */
+        VOTERS(Duration.ofSeconds(1)),
+
+        /** The voters', or else that of every peer in reach. With more lag, a write would run out of time. */
+        ALL_IN_REACH(Duration.ofSeconds(5)),
+
+        /** The same, for a leader with followers. If it waited longer for each batch, it would stall shards that must stay available. */
+        ALL_NEAR(Duration.ofSeconds(1));
+
+        final long mostLagNanos;
+
+        Need(Duration mostLag) {
+            mostLagNanos = mostLag.toNanos();
+        }
+
+        boolean neverFails() {
+            return this == ALL_IN_REACH || this == ALL_NEAR;
+        }
+    }
 
     private record Waiter(
-            long beganNanos,
-            long sinceNanos,
-            long untilNanos,
-            int peers,
-            boolean needsVoters,
-            CompletableFuture<Void> vouched) {}
+            long beganNanos, long sinceNanos, long untilNanos, int peers, Need need, CompletableFuture<Void> vouched) {}
 
     private final String self;
     private final PeerHealth health;
@@ -76,7 +103,9 @@ public final class SecondClock implements OtherClocks {
 
     private final VoterClocks voterClocks;
     private volatile boolean hasNeededVoters;
-    private volatile boolean votersOutOfReach;
+    private volatile long renewedNanos = Long.MIN_VALUE;
+    private CompletableFuture<Void> nextRound = CompletableFuture.completedFuture(null);
+    private long metNanos = Long.MIN_VALUE;
     private long votersProbedNanos = Long.MIN_VALUE;
 
     /** As {@link #repliesCome}, of enough voters. */
@@ -106,7 +135,7 @@ public final class SecondClock implements OtherClocks {
         this.wallClock = wallClock;
         this.state = state;
         voterClocks = new VoterClocks(self);
-        scheduler.repeat(Duration.ofSeconds(2), this::meetVoters);
+        scheduler.repeat(MEET_EVERY, this::meetWitnesses);
         // Often, so that a step is not held against what came long after it.
         scheduler.repeat(Duration.ofMillis(200), this::readWallClock);
     }
@@ -129,22 +158,52 @@ public final class SecondClock implements OtherClocks {
         return nanos + byPeers.total() + byWall.total();
     }
 
+    @Override
+    public boolean isAllKnownSince(long nanos) {
+        return peers.unknownUntilNanos() < nanos;
+    }
+
+    @Override
+    public void noteRenewal(long askedNanos) {
+        List<Waiter> served;
+        synchronized (this) {
+            renewedNanos = Math.max(renewedNanos, askedNanos);
+            VoterClocks.Voters voters = voters();
+            if (voterClocks.takeOverAt(askedNanos, voters)) {
+                peers.writeOff(voterClocks.vouchedNanos(voters), askedNanos - 1, scheduler.nanoTime());
+            }
+            served = take(this::isServed);
+        }
+        served.forEach(waiter -> waiter.vouched().complete(null));
+    }
+
     private VoterClocks.Voters voters() {
         return voterClocks.in(state.get());
     }
 
     private long votersVouchedNanos() {
         VoterClocks.Voters voters = voters();
-        return voters.vouchForQueries() && !votersOutOfReach ? voterClocks.vouchedNanos(voters) : Long.MAX_VALUE;
+        return voters.vouchForQueries() ? Math.max(voterClocks.vouchedNanos(voters), renewedNanos) : Long.MAX_VALUE;
     }
 
-    private void meetVoters() {
+    private void meetWitnesses() {
         VoterClocks.Voters voters = voters();
-        if (hasNeededVoters || voters.isClusterSmall()) {
-            long sinceNanos = scheduler.nanoTime() - (votersOutOfReach ? 0 : MEET_VOTERS_AFTER_NANOS);
-            voterClocks.silentSince(sinceNanos, voters).stream()
-                    .filter(voters.state()::isUp)
-                    .forEach(node -> health.peer(node).probePatiently());
+        long now = scheduler.nanoTime();
+        Duration gap = voters.isCrowd() ? MEET_IN_A_CROWD_EVERY : MEET_EVERY.dividedBy(2);
+        if (voters.needed() > 0 && (hasNeededVoters || !voters.isCrowd()) && metNanos < now - gap.toNanos()) {
+            metNanos = now;
+            List<String> quiet = voterClocks.silentSince(now - gap.toNanos(), voters.witnesses());
+            noteProbes(quiet);
+            quiet.forEach(node -> health.peer(node).probeForItsClock());
+        }
+    }
+
+    private void noteProbes(List<String> nodes) {
+        for (String node : nodes) {
+            boolean isDead = health.peer(node).isDead();
+            synchronized (this) {
+                voterClocks.noteProbe(node, scheduler.nanoTime(), isDead);
+            }
         }
     }
 
@@ -176,19 +235,18 @@ public final class SecondClock implements OtherClocks {
         synchronized (this) {
             boolean isFirst = !isVouched(reading.sentNanos(), 1);
             long twiceNanos = peers.vouchedTwiceNanos();
-            if (peers.hear(reading, scheduler.nanoTime())) {
-                voterClocks.hear(reading.node(), reading.sentNanos());
-            }
-            long promptNanos = scheduler.nanoTime() - MOST_PROMPT_NANOS;
-            boolean haveAnsweredLate = !waiters.isEmpty()
-                    && waiters.getFirst().needsVoters()
-                    && waiters.getFirst().sinceNanos() < promptNanos
-                    && voterClocks.vouchFor(waiters.getFirst().beganNanos(), voters());
-            if (votersOutOfReach || haveAnsweredLate) {
-                votersOutOfReach = !voterClocks.vouchFor(promptNanos, voters());
-            }
+            boolean isProbe = reading.rpc().name().equals(Peer.PROBE.name());
+            long now = scheduler.nanoTime();
+            peers.hear(reading, now)
+                    .ifPresent(sinceNanos -> voterClocks.hear(
+                            reading.node(),
+                            sinceNanos,
+                            reading.sentNanos(),
+                            now - reading.sentNanos(),
+                            isProbe,
+                            voters()));
             outOfReach = false;
-            if (reading.rpc().name().equals(Peer.PROBE.name())) {
+            if (isProbe) {
                 // Of probes that went out together, each was sent a moment after the last.
                 if (isFirst && reading.sentNanos() > chosenNanos) {
 
@@ -206,11 +264,11 @@ public final class SecondClock implements OtherClocks {
                 taskNanos.put(reading.node(), reading.sentNanos());
             }
             if (!waiters.isEmpty()) {
-                served = take(waiter -> isVouched(waiter.beganNanos(), waiter.peers(), waiter.needsVoters()));
+                served = take(this::isServed);
             }
             for (Waiter waiter : waiters) {
                 othersNeed = waiter.beganNanos() > probedNanos ? Math.max(othersNeed, waiter.peers()) : othersNeed;
-                othersNeedVoters |= waiter.needsVoters() && waiter.beganNanos() > votersProbedNanos;
+                othersNeedVoters |= waiter.need() != Need.NOBODY && waiter.beganNanos() > votersProbedNanos;
             }
         }
         if (othersNeedVoters) {
@@ -236,8 +294,30 @@ public final class SecondClock implements OtherClocks {
         return peers.vouchedNanos() >= nanos && (byPeers == 1 || peers.vouchedTwiceNanos() >= nanos);
     }
 
-    private boolean isVouched(long nanos, int byPeers, boolean byVoters) {
-        return isVouched(nanos, byPeers) && (!byVoters || votersOutOfReach || voterClocks.vouchFor(nanos, voters()));
+    private boolean isVouched(long nanos, int byPeers, Need need) {
+        return isVouched(nanos, byPeers) && (need == Need.NOBODY || voterClocks.vouchFor(nanos, voters()));
+    }
+
+    private boolean isServed(Waiter waiter) {
+        long now = scheduler.nanoTime();
+        boolean hasPeers = isVouched(waiter.beganNanos(), now >= waiter.untilNanos() ? 1 : waiter.peers())
+                || (waiter.need().neverFails() && outOfReach);
+        return hasPeers && hasItsNeed(waiter, now);
+    }
+
+    private boolean hasItsNeed(Waiter waiter, long now) {
+        Need need = waiter.need();
+        VoterClocks.Voters voters = voters();
+        long waitedNanos = now - waiter.sinceNanos();
+        boolean isRenewed = renewedNanos >= waiter.beganNanos();
+        if (need == Need.NOBODY || voterClocks.vouchFor(waiter.beganNanos(), voters)) {
+            return true;
+        } else if (need.neverFails() && (isRenewed || waitedNanos > need.mostLagNanos + CATCH_UP_PATIENCE.toNanos())) {
+            return true;
+        }
+        return (need.neverFails() || isRenewed)
+                && voterClocks.allInReachVouchFor(
+                        waiter.beganNanos(), need.mostLagNanos, waitedNanos >= GRACE_NANOS, now, voters);
     }
 
     @Override
@@ -247,50 +327,78 @@ public final class SecondClock implements OtherClocks {
 
     @Override
     public Check check() {
-        return check(voters().vouchForQueries());
+        return check(voters().vouchForQueries() ? Need.VOTERS : Need.NOBODY);
     }
 
     @Override
-    public Supplier<CompletableFuture<?>> catchUp() {
-        return OtherClocks.catchUpBy(outOfReach ? Check.NONE : check(true));
+    public CompletableFuture<?> vouchForNames() {
+        return check(Need.VOTERS).outcome(VOTERS_PATIENCE);
     }
 
-    private Check check(boolean needsVoters) {
+    @Override
+    public CompletableFuture<?> catchUp() {
+        return check(Need.ALL_IN_REACH).outcome(CATCH_UP_PATIENCE);
+    }
+
+    private Check check(Need need) {
         if (isAlone()) {
             return Check.NONE;
         }
         long beganNanos = scheduler.nanoTime();
+        long version = state.get().version();
         int needed = hasAPeerToSpare() ? 2 : 1;
         if (!repliesCome) {
             probeAfter(beganNanos, oneReplyComes && bystander.isPresent() ? 1 : needed);
         }
-        if (needsVoters && !votersReply) {
+        if (need != Need.NOBODY && !votersReply) {
             probeVotersAfter(beganNanos);
         }
         return patience -> {
             votersReply = VoterClocks.haveAnswered(taskNanos, beganNanos, voters());
             repliesCome = tasks.byAtLeast(needed) >= beganNanos;
             oneReplyComes = tasks.byAtLeast(1) >= beganNanos;
-            return isVouched(beganNanos, needed, needsVoters)
+            // A new lease says nothing for an earlier state.
+            return isVouched(beganNanos, needed, need)
                     ? CompletableFuture.completedFuture(!byPeers.wasUnknownAt(beganNanos))
-                    : await(beganNanos, patience, needed, needsVoters)
-                            .thenApply(_ -> !byPeers.wasUnknownAt(beganNanos));
+                    : await(beganNanos, patience, needed, need)
+                            .thenApply(_ -> !byPeers.wasUnknownAt(beganNanos)
+                                    && (state.get().version() == version
+                                            || isVouched(beganNanos, 1, need)
+                                            || isAlone()));
         };
     }
 
     @Override
-    public CompletableFuture<?> catchUpWith(long nanos) {
-        boolean needsVoters = voters().isClusterSmall();
-        return outOfReach || isVouched(nanos, 1, needsVoters) || isAlone()
-                ? CompletableFuture.completedFuture(null)
-                : await(nanos, CATCH_UP_PATIENCE, 1, needsVoters).exceptionally(_ -> null);
+    public CompletableFuture<?> catchUpWith(long nanos, boolean hasFollowers) {
+        VoterClocks.Voters voters = voters();
+        Need need = hasFollowers ? Need.ALL_NEAR : Need.ALL_IN_REACH;
+        if (isVouched(nanos, 1, need) || isAlone()) {
+            return CompletableFuture.completedFuture(null);
+        } else if (voters.isCrowd()) {
+            return vouchIfInReach(nanos);
+        }
+        return voters.roundGap().isZero()
+                ? await(nanos, CATCH_UP_PATIENCE, 1, need)
+                : nextRound(voters.roundGap()).thenCompose(_ -> await(nanos, CATCH_UP_PATIENCE, 1, need));
+    }
+
+    /** Those who wait for the same round share its probes. */
+    private synchronized CompletableFuture<Void> nextRound(Duration gap) {
+        if (nextRound.isDone()) {
+            CompletableFuture<Void> round = new CompletableFuture<>();
+            long dueNanos = Math.max(scheduler.nanoTime(), votersProbedNanos + gap.toNanos());
+            scheduler.schedule(
+                    Duration.ofNanos(Math.max(0, dueNanos - scheduler.nanoTime())), () -> round.complete(null));
+            nextRound = round;
+        }
+        return nextRound;
     }
 
     @Override
     public CompletableFuture<Boolean> vouchFor(long nanos, Duration patience) {
         return isVouched(nanos, 1) || isAlone()
                 ? CompletableFuture.completedFuture(true)
-                : await(nanos, patience, 1, false).handle((_, failure) -> failure == null);
+                : await(nanos, patience, 1, Need.NOBODY).handle((_, failure) -> failure == null);
     }
 
     /** Whether two peers would still answer if one fell silent. */
@@ -311,12 +419,11 @@ public final class SecondClock implements OtherClocks {
                 && known.nodes().keySet().stream().allMatch(node -> node.equals(self) || !known.isUp(node));
     }
 
-    private CompletableFuture<Void> await(long beganNanos, Duration patience, int needed, boolean needsVoters) {
+    private CompletableFuture<Void> await(long beganNanos, Duration patience, int needed, Need need) {
         long now = scheduler.nanoTime();
-        Waiter waiter =
-                new Waiter(beganNanos, now, now + patience.toNanos(), needed, needsVoters, new CompletableFuture<>());
+        Waiter waiter = new Waiter(beganNanos, now, now + patience.toNanos(), needed, need, new CompletableFuture<>());
         synchronized (this) {
-            if (isVouched(beganNanos, needed, needsVoters)) {
+            if (isServed(waiter)) {
                 return CompletableFuture.completedFuture(null);
             }
             waiters.add(waiter);
@@ -329,7 +436,7 @@ public final class SecondClock implements OtherClocks {
         if (!isVouched(beganNanos, needed)) {
             probeAfter(beganNanos, needed);
         }
-        if (needsVoters) {
+        if (need != Need.NOBODY) {
             probeVotersAfter(beganNanos);
         }
         return waiter.vouched();
@@ -345,12 +452,12 @@ public final class SecondClock implements OtherClocks {
                     || (!voterClocks.vouchFor(votersProbedNanos, voters)
                             && now - votersProbedNanos < MOST_SHARING_NANOS)
                     || (probedNanos >= beganNanos && voters.areAmongAny(probedPeers));
-            if (areShared || votersOutOfReach || voters.areAmongAny(1)) {
+            if (areShared || voters.areAmongAny(1)) {
                 return;
             }
             votersProbedNanos = now;
         }
-        List<String> silent = voterClocks.silentSince(beganNanos, voters);
+        List<String> silent = voterClocks.silentSince(beganNanos, voters.others());
         int missing = voters.needed() - (voters.others().size() - silent.size());
         silent.stream()
                 .limit(Math.max(0, missing))
@@ -388,32 +495,34 @@ public final class SecondClock implements OtherClocks {
         boolean alone = isAlone();
         List<Waiter> served;
         List<Waiter> ended;
-        List<String> asked = new ArrayList<>();
+        List<String> witnesses = List.of();
+        Set<String> asked = new LinkedHashSet<>();
         synchronized (this) {
             if (!waiters.isEmpty() && now - waiters.getFirst().sinceNanos() >= WRITE_OFF_AFTER_NANOS) {
                 peers.makeDoWithOne();
             }
-            List<Waiter> lacking = waiters.stream()
-                    .filter(waiter -> waiter.needsVoters() && !voterClocks.vouchFor(waiter.beganNanos(), voters()))
-                    .toList();
-            if (!lacking.isEmpty() && now - lacking.getFirst().sinceNanos() >= CATCH_UP_PATIENCE.toNanos()) {
-                votersOutOfReach = true;
-            }
-            served = take(waiter -> now >= waiter.untilNanos()
-                    ? isVouched(waiter.beganNanos(), 1)
-                    : isVouched(waiter.beganNanos(), waiter.peers(), waiter.needsVoters()));
-            ended = take(waiter -> alone || now >= waiter.untilNanos());
-            outOfReach = outOfReach || !ended.isEmpty();
+            outOfReach = outOfReach
+                    || waiters.stream()
+                            .anyMatch(waiter -> now >= waiter.untilNanos() && !isVouched(waiter.beganNanos(), 1));
+            served = take(this::isServed);
+            ended = take(waiter ->
+                    alone || (now >= waiter.untilNanos() && !waiter.need().neverFails()));
             long waitedNanos = waiters.isEmpty() ? 0 : now - waiters.getFirst().sinceNanos();
             if (waitedNanos >= WRITE_OFF_AFTER_NANOS
                     && !isVouched(waiters.getFirst().beganNanos(), 1)) {
                 peers.writeOffGap(now);
             }
             if (waitedNanos >= MOST_SHARING_NANOS
-                    && isVouched(
-                            waiters.getLast().beganNanos(), waiters.getLast().peers())) {
-                asked.addAll(voterClocks.silentSince(waiters.getLast().beganNanos(), voters()));
-            } else if (waitedNanos >= MOST_SHARING_NANOS) {
+                    && waiters.stream().anyMatch(waiter -> waiter.need() != Need.NOBODY)) {
+                // The other witnesses are asked only once the voters are late.
+                List<String> among =
+                        waitedNanos >= 4 * WIDEN_AFTER.toNanos() ? voters().witnesses() : voters().others();
+                witnesses = voterClocks.silentSince(waiters.getLast().beganNanos(), among);
+                asked.addAll(witnesses);
+            }
+            if (waitedNanos < MOST_SHARING_NANOS) {
+                turn = 0;
+            } else if (waiters.stream().anyMatch(waiter -> !isVouched(waiter.beganNanos(), waiter.peers()))) {
                 List<String> others = Stream.concat(peers.nodes().stream(), state.get().nodes().keySet().stream())
                         .filter(node -> !node.equals(self))
                         .distinct()
@@ -421,8 +530,6 @@ public final class SecondClock implements OtherClocks {
                 for (int i = 0; i < Math.min(WIDEN_BY, others.size()); i++) {
                     asked.add(others.get(turn++ % others.size()));
                 }
-            } else {
-                turn = 0;
             }
             widening = !waiters.isEmpty();
             if (widening) {
@@ -430,6 +537,7 @@ public final class SecondClock implements OtherClocks {
                 scheduler.schedule(Duration.ofNanos(gapNanos), this::widen);
             }
         }
+        noteProbes(witnesses);
         for (String node : asked) {
             health.peer(node).probeAfresh();
             health.peer(node).probePatiently();
@@ -439,7 +547,9 @@ public final class SecondClock implements OtherClocks {
             if (alone) {
                 waiter.vouched().complete(null);
             } else {
-                waiter.vouched().completeExceptionally(ErrorCode.UNAVAILABLE.error(UNVOUCHED));
+                waiter.vouched()
+                        .completeExceptionally(ErrorCode.UNAVAILABLE.error(
+                                isVouched(waiter.beganNanos(), 1) ? TOO_FEW_VOTERS : UNVOUCHED));
             }
         }
     }

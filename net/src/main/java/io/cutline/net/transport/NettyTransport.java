@@ -1,6 +1,7 @@
 package io.cutline.net.transport;
 
 import io.cutline.core.CutlineException;
+import io.cutline.core.rpc.BootClock;
 import io.cutline.core.rpc.NoReply;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.wire.WireLevel;
@@ -22,7 +23,6 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.List;
@@ -65,7 +65,7 @@ public final class NettyTransport implements AddressedTransport, AutoCloseable {
             new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory("net-door", true), NioIoHandler.newFactory());
 
     private final Channel listener;
-    private final long clock = new SecureRandom().nextLong();
+    private final long clock;
     private volatile Consumer<ClockReading> clocks = _ -> {};
     private volatile Consumer<String> closures = _ -> {};
 
@@ -91,6 +91,7 @@ public final class NettyTransport implements AddressedTransport, AutoCloseable {
         this.tls = tls;
         services = new Services(level);
         this.self = self;
+        clock = BootClock.idOf(self);
         int busyLaneThreads = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 3);
         for (Rpc.Lane lane : Rpc.Lane.values()) {
             int count = lane == Rpc.Lane.QUERY || lane == Rpc.Lane.WRITE ? busyLaneThreads : 1;

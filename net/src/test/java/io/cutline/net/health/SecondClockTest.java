@@ -31,6 +31,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SecondClockTest {
     private static final Duration STOP = Duration.ofSeconds(12);
     private static final Duration MOMENT = Duration.ofMillis(15);
+    private static final Duration GRACE = Duration.ofMillis(300);
     private static final Duration PATIENCE = Duration.ofSeconds(4);
     private static final Rpc<Rpc.Empty, Rpc.Empty> TASK =
             Rpc.of("task", Rpc.Lane.QUERY, Rpc.Empty.class, Rpc.Empty.class);
@@ -332,6 +333,10 @@ class SecondClockTest {
         "5, 2, 700, write",
         "5, 2, 2500, write",
         "7, 3, 700, write",
+        "20, 4, 700, write",
+        "26, 2, 150, write",
+        "5, 2, 3500, alias",
+        "5, 2, 3500, query",
         "5, 2, 700, login",
         "7, 3, 150, login",
         "20, 4, 700, login",
@@ -346,8 +351,9 @@ class SecondClockTest {
         }
 
         CompletableFuture<?> checked = switch (kind) {
-            case "write" -> clock.catchUpWith(a.nanoTime());
-            case "login" -> clock.catchUp().get();
+            case "write" -> clock.catchUpWith(a.nanoTime(), true);
+            case "alias" -> clock.vouchForNames();
+            case "login" -> clock.catchUp();
             default -> clock.check().outcome(PATIENCE);
         };
         CompletableFuture<Duration> lost = checked.thenApply(_ -> lostSince(before));
@@ -363,7 +369,7 @@ class SecondClockTest {
     void aSilentVoterHoldsUpNoWrite() {
         for (String silent : growAroundAHost(7, 1)) {
             node(silent).pause();
-            CompletableFuture<?> checked = clock.catchUpWith(a.nanoTime());
+            CompletableFuture<?> checked = clock.catchUpWith(a.nanoTime(), true);
             sim.run(MOMENT.multipliedBy(2));
             assertThat(checked).isCompleted();
             node(silent).resume();
@@ -374,7 +380,7 @@ class SecondClockTest {
     void distantVotersAreWaitedForOnce() {
         growAroundAHost(5, 2).forEach(far -> sim.network().slowDown("a", far, Duration.ofMillis(2800)));
         for (Duration wait : List.of(PATIENCE, MOMENT, PATIENCE, MOMENT)) {
-            CompletableFuture<?> checked = clock.catchUpWith(a.nanoTime());
+            CompletableFuture<?> checked = clock.catchUpWith(a.nanoTime(), true);
             sim.run(wait);
             assertThat(checked).isCompleted();
         }
@@ -384,8 +390,8 @@ class SecondClockTest {
     void aSilentMajorityIsWaitedForOnceUntilItIsBack() {
         List<String> others = growAroundAHost(5, 2);
         others.forEach(far -> node(far).pause());
-        for (Duration wait : List.of(PATIENCE, MOMENT, MOMENT)) {
-            CompletableFuture<?> checked = clock.catchUpWith(a.nanoTime());
+        for (Duration wait : List.of(PATIENCE, GRACE, GRACE)) {
+            CompletableFuture<?> checked = clock.catchUpWith(a.nanoTime(), true);
             sim.run(wait);
             assertThat(checked).isCompleted();
         }
@@ -394,8 +400,166 @@ class SecondClockTest {
         sim.run(PATIENCE);
         long before = a.nanoTime();
         others.forEach(far -> node(far).clock().jump(STOP));
-        CompletableFuture<Duration> lost = clock.catchUpWith(before).thenApply(_ -> lostSince(before));
+        CompletableFuture<Duration> lost = clock.catchUpWith(before, true).thenApply(_ -> lostSince(before));
         sim.run(PATIENCE);
         assertThat(lost.getNow(Duration.ZERO)).isGreaterThanOrEqualTo(STOP);
+    }
+
+    /** Checks as for a write of an only replica, and gives what had been found lost by then. */
+    private Duration lostBeforeAWrite(long sinceNanos, Duration wait) {
+        CompletableFuture<Duration> lost =
+                clock.catchUpWith(a.nanoTime(), false).thenApply(_ -> lostSince(sinceNanos));
+        sim.run(wait);
+        assertThat(lost).isCompleted();
+        return lost.join();
+    }
+
+    @Test
+    void withTooFewVotersNoQueryAndNoAliasGoesOnEvenAfterAWriteHas() {
+        growAroundAHost(5, 2).forEach(far -> node(far).pause());
+        assertThat(lostBeforeAWrite(a.nanoTime(), PATIENCE)).isZero();
+
+        List<CompletableFuture<?>> checks =
+                List.of(clock.vouchForNames(), clock.check().outcome(PATIENCE));
+        sim.run(PATIENCE.plusSeconds(1));
+
+        assertThat(checks)
+                .allSatisfy(check ->
+                        assertThat(check.exceptionNow()).hasMessageContaining("too few of the metadata's voters"));
+    }
+
+    /** As on a node that reaches the metadata only through a relay. */
+    @Test
+    void aNewLeaseStandsInForTheVoters() {
+        growAroundAHost(5, 2).forEach(far -> sim.network().block("a", far));
+        sim.run(PATIENCE);
+        clock.noteRenewal(a.nanoTime() - 1);
+        CompletableFuture<Boolean> outcome = checkWithin(Duration.ofSeconds(1));
+        assertThat(outcome).isNotDone();
+
+        clock.noteRenewal(a.nanoTime());
+        assertThat(outcome).isCompletedWithValue(true);
+    }
+
+    @Test
+    void withoutTheVotersEveryPeerInReachMustVouch() {
+        growAroundAHost(8, 2);
+        voters.forEach(voter -> node(voter).pause());
+        long before = a.nanoTime();
+        assertThat(lostBeforeAWrite(before, PATIENCE)).isZero();
+
+        sim.network().slowDown("a", "c", Duration.ofMillis(700));
+        node("c").clock().jump(STOP);
+
+        assertThat(lostBeforeAWrite(before, PATIENCE)).isGreaterThanOrEqualTo(STOP);
+    }
+
+    @Test
+    void votersThatWereSilentBeforeTheStopAreAskedAllTheSame() {
+        List<String> others = growAroundAHost(5, 2);
+        others.forEach(far -> sim.network().block("a", far));
+        long before = a.nanoTime();
+        assertThat(lostBeforeAWrite(before, PATIENCE)).isZero();
+
+        sim.network().heal();
+        others.forEach(far -> sim.network().slowDown("a", far, Duration.ofMillis(100)));
+        others.forEach(far -> node(far).clock().jump(STOP));
+
+        assertThat(lostBeforeAWrite(before, PATIENCE)).isGreaterThanOrEqualTo(STOP);
+    }
+
+    @Test
+    void anOnlyReplicaWaitsForVotersThatWereSlowBeforeTheStop() {
+        List<String> others = growAroundAHost(5, 2);
+        others.forEach(far -> sim.network().slowDown("a", far, Duration.ofMillis(4500)));
+        long before = a.nanoTime();
+        assertThat(lostBeforeAWrite(before, PATIENCE.multipliedBy(2))).isZero();
+
+        others.forEach(far -> node(far).clock().jump(STOP.multipliedBy(2)));
+
+        assertThat(lostBeforeAWrite(before, PATIENCE.multipliedBy(2))).isGreaterThanOrEqualTo(STOP);
+    }
+
+    @Test
+    void votersWhoseClocksHaveBegunAgainVouchOnlyForALaterLease() {
+        List<String> others = growAroundAHost(5, 2);
+        long before = a.nanoTime();
+        others.forEach(far -> node(far).crash());
+        start(others.toArray(String[]::new));
+        assertThat(checkWithin(PATIENCE.plusSeconds(1))).isCompletedExceptionally();
+
+        long renewed = a.nanoTime();
+        clock.noteRenewal(renewed);
+        sim.run(MOMENT);
+
+        assertThat(checkWithin(GRACE)).isCompletedWithValue(true);
+        assertThat(clock.isAllKnownSince(before)).isFalse();
+        assertThat(lostSince(before)).isGreaterThan(Duration.ofMinutes(10));
+        assertThat(lostSince(renewed)).isLessThan(MOMENT);
+    }
+
+    @Test
+    void votersThatRestartInTurnHandOver() {
+        List<String> others = growAroundAHost(7, 1);
+        long before = a.nanoTime();
+        for (String voter : voters) {
+            node(voter).crash();
+            start(voter);
+            sim.run(Duration.ofSeconds(2));
+            clock.noteRenewal(a.nanoTime());
+        }
+        node(others.getLast()).pause();
+
+        assertThat(checkWithin(GRACE)).isCompletedWithValue(true);
+        assertThat(lostSince(before)).isZero();
+    }
+
+    /** A request that has waited for them on its sender must not wait as long again on its leader. */
+    @Test
+    void votersAreFoundSilentWhileNobodyWaits() {
+        growAroundAHost(5, 2).forEach(far -> node(far).pause());
+        sim.run(OtherClocks.CATCH_UP_PATIENCE);
+
+        assertThat(lostBeforeAWrite(a.nanoTime(), Duration.ofSeconds(1))).isZero();
+    }
+
+    @Test
+    void aPeerWhoseClockRunsFastDoesNotDrownTheVoters() {
+        growAroundAHost(7, 2).forEach(far -> sim.network().slowDown("a", far, Duration.ofMillis(100)));
+        node("b").clock().runAt(3);
+        a.repeat(Duration.ofMillis(10), () -> transport.call("b", TASK, Rpc.Empty.INSTANCE, PATIENCE));
+        sim.run(GRACE);
+
+        CompletableFuture<?> checked = clock.vouchForNames();
+        sim.run(GRACE);
+
+        assertThat(checked).isCompleted();
+    }
+
+    @Test
+    void amongManyNodesRepliesShareTheirProbesOfTheVoters() {
+        growAroundAHost(26, 26);
+        probes = 0;
+        List<CompletableFuture<?>> replies = new ArrayList<>();
+        for (int millis = 0; millis < 1000; millis++) {
+            replies.add(clock.catchUpWith(a.nanoTime(), true));
+            sim.run(Duration.ofMillis(1));
+        }
+        sim.run(MOMENT);
+
+        assertThat(replies).allMatch(CompletableFuture::isDone);
+        assertThat(probes).as("three voters and the nearest peer in each round").isLessThan(4 * 4000 / 26 + 20);
+    }
+
+    /** Promise 8 makes it go on, and until they answer it sees just what it would if they were cut off. */
+    @Test
+    void expectedToFailAWriteWaitsForVotersThatHaveTurnedSlowDuringTheStop() {
+        long before = a.nanoTime();
+        for (String far : growAroundAHost(5, 2)) {
+            node(far).clock().jump(STOP);
+            sim.network().slowDown("a", far, Duration.ofMillis(4500));
+        }
+
+        assertThat(lostBeforeAWrite(before, PATIENCE)).isZero();
     }
 }
