@@ -13,6 +13,23 @@ Superset's six panels disagreed in 12 of 12 reloads, since each has its own conn
 - The window closes at a pause. The pause that it waits for shrinks from a second to nothing, so a busy key still advances. That moment can tear a load: nothing tells one load from the next. Each statement is exact all the same.
 - A role stores only its key's hash, among its limits.
 
+### Keepers that change
+
+A new keeper used to wait out a window, which [stopped keyed queries](bugs/760-new-voter-stops-keyed-queries.md), and it [forgot the keys' last cuts](bugs/660-a-key-goes-back.md). Only the last option was built.
+
+| option | why not |
+| --- | --- |
+| Windows as entries of the metadata's log | An fsync for each load, no key during an election, and a second protocol for as long as level 9 is served |
+| Votes on each keeper's disk | It mends a restart, and not a change of voters |
+| A change of view, with ballots | One slow or half-deaf keeper could stop all voting, again and again |
+| **Each keeper takes over the votes of most of those before it** | |
+
+- A node hands over only once it has seen the caller's set of keepers, so it casts no more votes in an earlier one. `KeeperLineage` says whose votes are enough, even if some nodes have skipped a set.
+- Where the votes that it gets differ, either may have had a majority. The newer cut is then in doubt until the older one's window ends.
+- A vote of a process that has since restarted could still be counted, together with one that was cast after the handover. So each answer names the processes that its keeper knows, and a statement counts only answers that agree.
+- A keeper that gets too few handovers waits as before. It then takes no cut that is older than itself. So does every keeper below wire level 10.
+- Keepers greet each other four times a second, and time windows by [the slowest clock](bugs/723-clock-jump-gives-a-key-two-cuts.md) among them.
+
 ## `random()`
 
 The engine may evaluate an expression twice: when it pushes a filter down, runs again, or hedges. A true generator would let `r = r` be false, or two replicas send different rows.

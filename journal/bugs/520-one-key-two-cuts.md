@@ -12,5 +12,7 @@
 **The fix.** [Most of the metadata's voters must have voted](../cut-keys.md) for a cut. A proposal carries the keeper's own time of its last answer, and is dropped after 3 s. The age is tested, and only `min_cut` is held against a cut that was asked for.
 
 **What stays.** A key that never pauses must move on at some moment after its window, or its cut would grow old without bound. Nothing tells one load from the next, so that can be neither mended nor refused. A key for each load avoids it.
+Letting a connection keep the old cut for a moment was weighed. A load's panels are on different connections, so some would read the old cut after others had read the new, which is [660](660-a-key-goes-back.md).
+And where loads overlap without end, each shares a moment with the next, so keeping all of them whole means never moving on. `CutKeysTest.aLoadThatMeetsTheEnd…` shows both sides of the rule.
 
 **Tests.** `repro/fixed/one_key_reads_two_cuts.py` failed in all four cases before. `CutKeysTest` deals restarts, pauses, partitions and changes of voters in simulation.

@@ -6,6 +6,8 @@
 
 **The fix.** A keeper remembers each key's last cut for a minute, and votes for no older one. Any two majorities share a keeper. A statement that must try again proposes its node's newest cut.
 
-**What stays.** That memory goes with a restart. So a key can still go back if one keeper restarts and another has missed the last window.
+**The rest.** That memory went with a restart, so a key could go back if one keeper restarted and another had missed the last window. A keeper now [takes over](../cut-keys.md#keepers-that-change) the last cuts, or else takes none that is older than itself.
+A last cut is no longer forgotten after a minute, which a fast clock shortened. Once 100,000 are kept, the oldest becomes the least for all keys.
 
 **Tests.** `CutKeysTest.aNodeThatWakes…` failed before. The same seed then passed, with 11,217 panels and 16 faults.
+The rest has `aKeyDoesNotGoBack…` and `noNumberOfFaultsTakesAKeyBack…`.

@@ -67,7 +67,8 @@ class OperatingTest {
         put("/keyed/_doc/1?refresh=wait_for", "{'n': 1}");
         Login kim = member("kim", "keyed", "'rights': {'keyed*': 'read'}, 'limits': {'cut_key': 'board'}");
         try (Connection connection = cluster.connect(kim);
-                Connection other = cluster.connect(kim)) {
+                Connection other = cluster.connect(kim);
+                Connection repeatable = cluster.connect(kim)) {
             rows(connection, "set cutline.cut_window = '15s'");
             assertThat(rows(connection, "select count(*) from keyed")).containsExactly("1");
             put("/keyed/_doc/2", "{'n': 2}");
@@ -79,6 +80,10 @@ class OperatingTest {
             put("/keyed_later", "{}");
             put("/keyed_later/_doc/1?refresh=wait_for", "{'n': 1}");
             assertThat(rows(other, "select count(*) from keyed_later")).containsExactly("1");
+
+            rows(repeatable, "begin isolation level repeatable read");
+            rows(repeatable, "select count(*) from keyed");
+            assertThat(rows(repeatable, "select count(*) from keyed_later")).containsExactly("1");
         } finally {
             cluster.send(admin, "DELETE /_security/user/kim", "").require();
             cluster.send(admin, "DELETE /_security/role/keyed", "").require();

@@ -10,6 +10,7 @@ import io.cutline.sql.session.CutKeyKeeper.Answer;
 import io.cutline.sql.session.CutKeyKeeper.Proposal;
 import io.cutline.sql.session.CutKeyKeeper.Question;
 import io.cutline.sql.session.CutKeyKeeper.Vote;
+import io.cutline.sql.session.KeeperLineage.KeeperSet;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -39,18 +40,22 @@ public final class CutKeys {
 
     private final Transport transport;
     private final Scheduler scheduler;
-    private final Supplier<List<String>> keepers;
+    private final Supplier<KeeperSet> keepers;
 
     /** @param keepers the metadata's voters. Most of them are up while there are cuts, and they seldom change */
-    CutKeys(Transport transport, Scheduler scheduler, Supplier<List<String>> keepers) {
+    CutKeys(Transport transport, Scheduler scheduler, Supplier<KeeperSet> keepers) {
         this.transport = transport;
         this.scheduler = scheduler;
         this.keepers = keepers;
     }
 
-    /** Begins to vote, whenever this node is among the keepers. */
-    void keep() {
-        new CutKeyKeeper(transport, scheduler, keepers).start();
+    /**
+     * Begins to vote, whenever this node is among the keepers.
+     *
+     * @param nextCut gives the id of a cut that is made after the call
+     */
+    void keep(Supplier<CompletableFuture<Long>> nextCut) {
+        new CutKeyKeeper(transport, scheduler, keepers, nextCut).start();
     }
 
     /**
@@ -68,6 +73,7 @@ public final class CutKeys {
                 .asLong();
         var attempt = new Attempt(
                 key,
+                Hashing.murmur3_128().hashUnencodedChars(user).asLong(),
                 new Vote(proposedId, window.toMillis(), 0),
                 newestId,
                 scheduler.nanoTime() + window.plus(GIVE_UP_AFTER).toNanos(),
@@ -77,18 +83,16 @@ public final class CutKeys {
     }
 
     private record Attempt(
-            long key, Vote own, LongSupplier newestId, long deadlineNanos, CompletableFuture<Long> outcome) {
+            long key, long user, Vote own, LongSupplier newestId, long deadlineNanos, CompletableFuture<Long> outcome) {
         Attempt renewed() {
             Vote newest = new Vote(Math.max(own.cutId(), newestId.getAsLong()), own.windowMillis(), 0);
-            return new Attempt(key, newest, newestId, deadlineNanos, outcome);
+            return new Attempt(key, user, newest, newestId, deadlineNanos, outcome);
         }
     }
 
     private void tryToAgree(Attempt attempt) {
         Poll look = new Poll(new LinkedHashMap<>());
-        keepers.get().stream()
-                .sorted()
-                .forEach(keeper -> look.answers().put(keeper, ask(keeper, attempt, Optional.empty())));
+        keepers.get().names().forEach(keeper -> look.answers().put(keeper, ask(keeper, attempt, Optional.empty())));
         look.until(poll -> poll.chosen().isPresent()
                         || poll.isMost(poll.ableToCast(attempt.own()).size()))
                 .thenCompose(_ -> look.chosen().isPresent()
@@ -110,7 +114,9 @@ public final class CutKeys {
         } else if (scheduler.nanoTime() - attempt.deadlineNanos() > 0) {
             attempt.outcome()
                     .completeExceptionally(ErrorCode.UNAVAILABLE.error(
-                            "cutline.cut_key needs most of ", keepers.get(), " to agree on a cut, and they do not"));
+                            "cutline.cut_key needs most of ",
+                            keepers.get().names(),
+                            " to agree on a cut, and they do not"));
         } else if (!attempt.outcome().isDone()) {
             scheduler.schedule(RETRY_AFTER, () -> tryToAgree(attempt.renewed()));
         }
@@ -141,7 +147,8 @@ public final class CutKeys {
     }
 
     private CompletableFuture<Answer> ask(String keeper, Attempt attempt, Optional<Proposal> proposal) {
-        return transport.call(keeper, CutKeyKeeper.ASK, new Question(attempt.key(), proposal), CutKeyKeeper.PATIENCE);
+        return transport.call(
+                keeper, CutKeyKeeper.ASK, new Question(attempt.key(), proposal, attempt.user()), CutKeyKeeper.PATIENCE);
     }
 
     /** A call to each keeper. */
@@ -170,7 +177,19 @@ public final class CutKeys {
                     heard.put(keeper, answer.resultNow());
                 }
             });
+            List<Answer> all = List.copyOf(heard.values());
+            heard.entrySet().removeIf(each -> !counts(each.getKey(), each.getValue(), all));
             return heard;
+        }
+
+        /** Not if it is of other keepers, or if one of them knows another process on its node. Below wire level 10 none says. */
+        private boolean counts(String keeper, Answer answer, List<Answer> all) {
+            long process = answer.processes().getOrDefault(keeper, 0L);
+            return answer.processes().isEmpty()
+                    || (answer.processes().keySet().equals(answers.keySet())
+                            && all.stream()
+                                    .map(other -> other.processes().getOrDefault(keeper, 0L))
+                                    .allMatch(known -> known == 0 || known == process));
         }
 
         Map<String, Answer> ableToCast(Vote vote) {

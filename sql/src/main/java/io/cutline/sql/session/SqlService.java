@@ -7,6 +7,7 @@ import io.cutline.core.rpc.Transport;
 import io.cutline.core.settings.NodeSetting;
 import io.cutline.cut.Cuts;
 import io.cutline.exec.Engine;
+import io.cutline.metadata.ClusterState;
 import io.cutline.metadata.MetadataView;
 import io.cutline.sql.Accounts;
 import io.cutline.sql.Session;
@@ -86,15 +87,24 @@ public final class SqlService implements Sessions {
                 new RecentQueries(clock, NodeSetting.KEEP_RECENT_QUERIES.time()),
                 activity,
                 new ClusterActivity(transport, catalog, activity),
-                new CutKeys(
-                        transport, scheduler, () -> catalog.state().metadata().members()),
+                new CutKeys(transport, scheduler, () -> keepersIn(catalog.state())),
                 new KeptByUsers(engine.pool().child(MemoryUse.QUERIES)),
                 Caller.UNRESTRICTED);
     }
 
+    private static KeeperLineage.KeeperSet keepersIn(ClusterState state) {
+        return new KeeperLineage.KeeperSet(state.version(), state.metadata().members());
+    }
+
     /** For every node of a cluster, whether it takes queries or not. */
     public void keepCutKeys() {
-        host.cutKeys().keep();
+        Cuts.Wanted next = new Cuts.Wanted(List.of(), 0, true, CutKeys.LONGEST_WINDOW);
+        host.cutKeys()
+                .keep(() -> host.cuts().acquire(next).thenApply(lease -> {
+                    try (lease) {
+                        return lease.cut().id();
+                    }
+                }));
     }
 
     @Override

@@ -5,16 +5,19 @@ import io.cutline.core.access.Limit;
 import io.cutline.cut.Cut;
 import io.cutline.cut.CutLease;
 import io.cutline.cut.Cuts;
+import io.cutline.cut.ReadView;
 import io.cutline.metadata.IndexInfo;
 import io.cutline.metadata.ViewChange;
 import io.cutline.sql.Session;
 import io.cutline.sql.ViewStore;
 import io.cutline.sql.parse.Statement;
 import java.time.Instant;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.LongConsumer;
+import java.util.stream.LongStream;
 
 /** A session's transaction, and the cuts that it reads at. Outside one, each statement is a transaction of its own. */
 final class Transaction {
@@ -295,7 +298,7 @@ final class Transaction {
                 .filter(_ -> !settings.get(Setting.FRESHNESS).equals("latest")
                         && settings.get(Setting.MIN_CUT).equals("0")
                         && settings.duration(Setting.MAX_STALENESS)
-                                        .compareTo(CutKeyKeeper.lifeOf(settings.duration(Setting.CUT_WINDOW)))
+                                        .compareTo(CutKeyVotes.lifeOf(settings.duration(Setting.CUT_WINDOW)))
                                 >= 0)
                 .map(Limit::value);
     }
@@ -319,7 +322,9 @@ final class Transaction {
             long ageMillis = lease.ageMillis();
             boolean isStale = id < proposed.cut().id()
                     && ageMillis > wanted.maxStaleness().toMillis();
-            if (own.isEmpty() && id < proposed.cut().id() && (isStale || !willDo(lease.cut(), wanted))) {
+            if (own.isEmpty()
+                    && id < proposed.cut().id()
+                    && (isStale || !willDo(lease.cut(), wanted) || lacksLaterNames(lease.cut(), proposed.cut()))) {
                 lease.close();
                 return Optional.empty();
             } else if (isStale) {
@@ -341,15 +346,28 @@ final class Transaction {
                 && wanted.indices().stream().allMatch(cut::covers);
     }
 
+    /** A transaction that will hold its cut may go on to read any index or alias that a cut of its own would have. */
+    private boolean lacksLaterNames(Cut ofKey, Cut own) {
+        return isYetToHoldCut()
+                && host.catalog().state().indices().values().stream()
+                        .filter(own::covers)
+                        .anyMatch(index ->
+                                !ofKey.covers(index) || ofKey.metadataVersion() < ReadView.leastVersion(index, true));
+    }
+
     private long newestCutOf(List<IndexInfo> indices) {
+        return indices.isEmpty()
+                ? newestCuts(host.catalog().state().indices().values()).max().orElse(0)
+                : newestCuts(indices).min().orElse(0);
+    }
+
+    private LongStream newestCuts(Collection<IndexInfo> indices) {
         return indices.stream()
                 .mapToLong(index -> host.cuts()
                         .standingOf(index)
                         .newest()
                         .map(Cuts.Age::cutId)
-                        .orElse(0L))
-                .min()
-                .orElse(0);
+                        .orElse(0L));
     }
 
     /** The id of the cut that it holds, or would read now. */

@@ -1,18 +1,27 @@
 package io.cutline.sql.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cutline.core.CutlineException;
+import io.cutline.core.ErrorCode;
 import io.cutline.simulation.Seeds;
+import io.cutline.simulation.SimClock;
 import io.cutline.simulation.SimNode;
 import io.cutline.simulation.Simulation;
+import io.cutline.sql.session.KeeperLineage.KeeperSet;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Statements on any node agree on a key's cut, in simulated time. */
 class CutKeysTest {
@@ -23,20 +32,37 @@ class CutKeysTest {
         final Simulation simulation;
         final RandomGenerator random;
         final Map<String, CutKeys> keys = new HashMap<>();
-        List<String> keepers = NODES.subList(0, 3);
+        final Map<String, KeeperSet> seen = new HashMap<>();
+        KeeperSet newestSet = new KeeperSet(1, NODES.subList(0, 3));
+        List<String> keepers = newestSet.names();
+
         long newestCut;
 
         World(long seed) {
+            this(seed, WINDOW);
+        }
+
+        /** @param age of the keepers. They can hand over once they have outlasted the longest window */
+        World(long seed, Duration age) {
             simulation = new Simulation(seed);
             random = simulation.random();
             NODES.forEach(this::start);
-            simulation.run(WINDOW.plusSeconds(1));
+            simulation.run(age.plusSeconds(1));
         }
 
         void start(String name) {
             SimNode node = simulation.start(name);
-            keys.put(name, new CutKeys(node, node, () -> keepers));
-            keys.get(name).keep();
+            seen.put(name, newestSet);
+            keys.put(name, new CutKeys(node, node, () -> seen.get(name)));
+            keys.get(name).keep(() -> CompletableFuture.completedFuture(newestCut));
+        }
+
+        /** Each node hears of it a little later, and may by then get a newer set. */
+        void changeKeepers(List<String> names) {
+            keepers = names;
+            newestSet = new KeeperSet(newestSet.version() + 1, names);
+            NODES.forEach(
+                    name -> simulation.after(Duration.ofMillis(random.nextInt(300)), () -> seen.put(name, newestSet)));
         }
 
         SimNode node(String name) {
@@ -72,8 +98,8 @@ class CutKeysTest {
                 case 4 -> simulation.network().block(name, anyOf(NODES));
                 case 5 -> simulation.network().heal();
                 default ->
-                    keepers = List.of(NODES, NODES.subList(0, 3), NODES.subList(1, 4), NODES.subList(2, 5))
-                            .get(random.nextInt(4));
+                    changeKeepers(List.of(NODES, NODES.subList(0, 3), NODES.subList(1, 4), NODES.subList(2, 5))
+                            .get(random.nextInt(4)));
             }
         }
     }
@@ -218,5 +244,152 @@ class CutKeysTest {
         world.simulation.run(Duration.ofSeconds(15));
 
         assertThat(cut.exceptionNow()).hasMessageContaining("cutline.cut_key needs most of [a, b, c]");
+    }
+
+    /** Statements ask for a minute, with cuts of any age. Whatever one of them reads, no later one reads anything older. */
+    @Test
+    void noNumberOfFaultsTakesAKeyBackOrShortensAWindow() {
+        Seeds.run(150, 150, seed -> {
+            World world = new World(seed, CutKeys.LONGEST_WINDOW);
+            world.simulation.network().delayMessages(0.1, Duration.ofMillis(300));
+            Map<Long, Long> proposedNanos = new HashMap<>();
+            List<Long> read = new ArrayList<>(List.of(0L));
+            List<String> wrong = new ArrayList<>();
+            for (int turn = 0; turn < 200; turn++) {
+                long least = Collections.max(read);
+                long own = Math.max(1, ++world.newestCut - world.random.nextInt(2) * world.random.nextInt(100));
+                proposedNanos.put(world.newestCut, world.simulation.nowNanos());
+                world.keys
+                        .get(world.anyOf(NODES))
+                        .agree("ana", 1, WINDOW, own, () -> world.newestCut)
+                        .thenAccept(cut -> {
+                            long last = Collections.max(read);
+                            if (cut < least) {
+                                wrong.add(cut + " after " + least);
+                            } else if (last > 0
+                                    && cut > last
+                                    && world.simulation.nowNanos() - proposedNanos.get(last)
+                                            < WINDOW.toNanos() * 99 / 100) {
+                                wrong.add(cut + " in the window of " + last);
+                            }
+                            read.add(cut);
+                        });
+                if (world.random.nextInt(8) == 0) {
+                    world.doHarm();
+                } else if (world.random.nextInt(10) == 0) {
+                    world.simulation.network().heal();
+                    NODES.forEach(each -> world.node(each).resume());
+                }
+                world.pass(600);
+            }
+            assertThat(wrong).isEmpty();
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aKeyDoesNotGoBackIfOneKeeperRestartsAndAnotherHasMissedItsWindow(boolean isTheThirdLost) {
+        World world = new World(1, CutKeys.LONGEST_WINDOW);
+        long old = ++world.newestCut;
+        world.simulation.network().isolate("c", NODES);
+        long later = world.read("d", 1);
+        world.simulation.run(Duration.ofSeconds(2));
+        world.simulation.network().heal();
+        world.start("a");
+        world.simulation.run(Duration.ofSeconds(isTheThirdLost ? 0 : 1));
+        world.node("b").crash();
+        world.simulation.run(WINDOW.multipliedBy(2));
+        long newest = ++world.newestCut;
+
+        CompletableFuture<Long> woken = world.keys.get("e").agree("ana", 1, WINDOW, old, () -> newest);
+        world.simulation.run(Duration.ofSeconds(1));
+
+        assertThat(woken.join()).isGreaterThan(later);
+    }
+
+    @Test
+    void whileOneKeepersClockIsRightNoRateOfTheOthersShortensAWindow() {
+        Seeds.run(100, 100, seed -> {
+            World world = new World(seed);
+            long endNanos = world.simulation.nowNanos() + WINDOW.toNanos() * 99 / 100;
+            List<Long> cuts = new ArrayList<>(List.of(world.read("d", 1)));
+            while (world.simulation.nowNanos() < endNanos) {
+                SimClock wild = world.node(world.anyOf(List.of("a", "b"))).clock();
+                wild.runAt(1 + world.random.nextInt(4));
+                wild.jump(Duration.ofMillis(world.random.nextInt(2) * 700L));
+                world.ask(world.anyOf(NODES), 1).thenAccept(cut -> {
+                    if (world.simulation.nowNanos() < endNanos) {
+                        cuts.add(cut);
+                    }
+                });
+                world.pass(1000);
+            }
+            assertThat(cuts).containsOnly(1L);
+            world.simulation.run(WINDOW.multipliedBy(3));
+            assertThat(world.read("d", 1)).isGreaterThan(1);
+        });
+    }
+
+    /** With no right clock among them, the keepers see just what they would if more time had passed. */
+    @Test
+    void expectedToFailNorIfAllRunFastTogether() {
+        World world = new World(1);
+        world.read("d", 1);
+        world.keepers.forEach(keeper -> world.node(keeper).clock().runAt(2));
+        world.simulation.run(Duration.ofSeconds(3));
+
+        assertThat(world.read("d", 1)).isEqualTo(2);
+    }
+
+    @Test
+    void keysKeepTheirCutsAndNewOnesAreServedWhileAllKeepersAreReplacedOrRestartInTurn() {
+        Seeds.run(20, 20, seed -> {
+            World world = new World(seed, CutKeys.LONGEST_WINDOW);
+            Duration longest = CutKeys.LONGEST_WINDOW;
+            CompletableFuture<Long> first = world.keys.get("e").agree("ana", 0, longest, ++world.newestCut, () -> 0);
+            List<Runnable> changes = List.of(
+                    () -> {
+                        world.node("a").crash();
+                        world.changeKeepers(List.of("b", "c", "d"));
+                    },
+                    () -> world.changeKeepers(List.of("c", "d", "e")),
+                    () -> world.start("c"),
+                    () -> world.start("d"),
+                    () -> world.start("e"));
+            long key = 0;
+            for (Runnable change : changes) {
+                world.simulation.run(Duration.ofSeconds(1));
+                change.run();
+                List<CompletableFuture<Long>> cuts = LongStream.of(0, ++key)
+                        .mapToObj(each -> world.keys
+                                .get("b")
+                                .agree("ana", each, longest, ++world.newestCut, () -> world.newestCut))
+                        .toList();
+                world.simulation.run(Duration.ofSeconds(3));
+
+                assertThat(cuts).allSatisfy(cut -> assertThat(cut).isCompleted());
+                assertThat(cuts.getFirst().join()).isEqualTo(first.join());
+            }
+        });
+    }
+
+    @Test
+    void oneUsersKeysLeaveRoomForAnothers() {
+        CutKeyVotes votes = new CutKeyVotes();
+        var now = new SlowestClock.Time(0, 0, 0);
+        var vote = new CutKeyKeeper.Vote(1, WINDOW.toMillis(), 0);
+        LongStream.range(0, CutKeyVotes.MOST_WINDOWS / 2).forEach(key -> votes.cast(key, 1, vote, now));
+
+        assertThatThrownBy(() -> votes.cast(-1, 1, vote, now))
+                .isInstanceOfSatisfying(
+                        CutlineException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.OVERLOADED));
+        votes.cast(-2, 2, vote, now);
+        assertThat(votes.use(-2, now)).contains(vote);
+
+        long later = WINDOW.multipliedBy(2).toNanos();
+        var then = new SlowestClock.Time(later, later, later);
+        votes.dropClosed(then);
+        votes.cast(-1, 1, vote, then);
+        assertThat(votes.use(-1, then)).contains(vote);
     }
 }
