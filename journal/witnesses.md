@@ -71,4 +71,4 @@ The sender is a third witness at no cost, and so promises nothing.
 Nothing that it sent after *t* arrived, so every other node, and its own disk, is the same in both. Whatever it does in one, it does in the other. To refuse in both would be safe, but every crash is run 1 with *t* as its moment.
 So no only replica could ever open after a crash without an operator, who knows no more than whether they have put back a disk. The manual asks for just that word: run `accept-data-loss` after putting one back.
 
-A peer that answers only after a second, or cannot write to its disk, counts as out of reach. A write cannot wait for it without end, by the same promise.
+A peer that is heard at all is waited for up to 5 s, so a distant one or a slow disk now slows the only replica's writes (`PeerWitnessesTest`). Beyond that it counts as out of reach. A write cannot wait for it without end, by the same promise.

@@ -83,6 +83,11 @@ public interface OtherClocks {
                 confirmed ? vouchIfInReach(nanos).thenApply(_ -> true) : vouchFor(nanos, SLOW_QUORUM_PATIENCE));
     }
 
+    /** Whether any peer's reply has arrived after that reading, however long it had taken. */
+    default boolean hasHeardSince(long nanos) {
+        return false;
+    }
+
     /** Whether a check has run out of patience, and no peer has answered since. */
     default boolean areOutOfReach() {
         return false;

@@ -44,13 +44,18 @@ final class Grants {
     private final long termBeganNanos;
     private final Map<Holder, Heard> heard = new HashMap<>();
     private final Map<Holder, Long> grantedNanos = new HashMap<>();
-    /** When each deletion and each freeze was first seen here. Any lease asked for later came with news of it. */
-    private final Map<UUID, Long> seenNanos = new HashMap<>();
+    private final PendingActs acts;
 
     private OptionalLong confirmedNanos = OptionalLong.empty();
 
-    /** @param awake turns a reading of this node's clock into one without its leaps, since a jump here ends no lease elsewhere */
+    /** For a node that has seen no earlier state. */
     Grants(Duration writeLease, long nowNanos, LongUnaryOperator awake, OtherClocks otherClocks) {
+        this(writeLease, nowNanos, awake, otherClocks, new PendingActs());
+    }
+
+    /** @param awake turns a reading of this node's clock into one without its leaps, since a jump here ends no lease elsewhere */
+    Grants(Duration writeLease, long nowNanos, LongUnaryOperator awake, OtherClocks otherClocks, PendingActs acts) {
+        this.acts = acts;
         this.otherClocks = otherClocks;
         this.awake = awake;
         this.writeLease = writeLease;
@@ -101,12 +106,7 @@ final class Grants {
 
     /** An entry that has been waiting for leases to lapse, or for their holders to hear, and need wait no longer. */
     Optional<Command> due(ClusterState state, long nowNanos) {
-        Set<UUID> pending = Stream.concat(
-                        state.deletions().values().stream().map(Deletion::index),
-                        state.fences().freezes().stream().map(Fences.Freeze::id))
-                .collect(Collectors.toSet());
-        seenNanos.keySet().retainAll(pending);
-        pending.forEach(id -> seenNanos.putIfAbsent(id, nowNanos));
+        acts.see(state, nowNanos);
         return finishedDeletion(state, nowNanos)
                 .or(() -> abandonedFreeze(state, nowNanos))
                 .or(() -> lapsedLeases(state, nowNanos));
@@ -129,7 +129,7 @@ final class Grants {
     }
 
     private boolean noneCanAnswer(Deletion deletion, Stream<Holder> holders, Duration lease, long nowNanos) {
-        return hasPassed(Lease.surelyLapsed(lease), seenNanos.get(deletion.index()), nowNanos)
+        return hasPassed(Lease.surelyLapsed(lease), acts.seenNanos(deletion.index()), nowNanos)
                 || holders.allMatch(holder -> hasClosed(holder, deletion) || hasLapsed(holder, lease, nowNanos));
     }
 
@@ -137,7 +137,7 @@ final class Grants {
     private Optional<Command> abandonedFreeze(ClusterState state, long nowNanos) {
         Duration limit = Lease.surelyLapsed(writeLease).plus(TIME_TO_ACCEPT);
         return state.fences().freezes().stream()
-                .filter(freeze -> hasPassed(limit, seenNanos.get(freeze.id()), nowNanos))
+                .filter(freeze -> hasPassed(limit, acts.seenNanos(freeze.id()), nowNanos))
                 .findFirst()
                 .map(freeze -> new Command.Thaw(freeze.id()));
     }

@@ -105,6 +105,7 @@ final class MetadataLeader {
             Scheduler scheduler,
             Duration rebuildAfter,
             Absences absences,
+            PendingActs acts,
             Duration writeLease,
             RandomGenerator random,
             StateKeeper keeper,
@@ -127,7 +128,7 @@ final class MetadataLeader {
         reign = random.nextLong(1, Long.MAX_VALUE);
         continuity = new Continuity(replica, term, keeper, lastTickNanos);
         heartbeats = new Heartbeats(lastTickNanos);
-        grants = new Grants(writeLease, lastTickNanos, scheduler.awakeClock()::at, otherClocks);
+        grants = new Grants(writeLease, lastTickNanos, scheduler.awakeClock()::at, otherClocks, acts);
         stalledIndices = new StalledIndices(random);
         answersLeft = answersPerTick();
     }

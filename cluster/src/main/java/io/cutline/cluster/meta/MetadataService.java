@@ -43,6 +43,7 @@ public final class MetadataService implements MetadataBlob, TestimonyLog {
     private final OtherClocks otherClocks;
     private final RefusedNodes throng = new RefusedNodes();
     private final Absences absences = new Absences();
+    private final PendingActs acts = new PendingActs();
     private volatile boolean halted;
     private volatile List<Doubt> doubts = List.of();
     private volatile Optional<MetadataReplica> replica = Optional.empty();
@@ -145,8 +146,9 @@ public final class MetadataService implements MetadataBlob, TestimonyLog {
         return opened;
     }
 
-    /** Gives this node's replica a way to the leader, of which it asks what {@link DoubtfulGroups} needs to know. */
+    /** Gives this node's replica a way to the leader, of which it asks what {@link DoubtfulGroups} needs to know. Call it before the client starts. */
     public void askThrough(MetadataClient client) {
+        client.listen(state -> acts.see(state, scheduler.nanoTime()));
         scheduler.repeat(
                 Duration.ofSeconds(1),
                 () -> replica.ifPresent(
@@ -180,7 +182,7 @@ public final class MetadataService implements MetadataBlob, TestimonyLog {
             replica.ifPresent(open -> open.leadingTerm().ifPresent(term -> {
                 LOG.info("Leading the metadata in term {}", term);
                 leader = Optional.of(new MetadataLeader(
-                        open, term, scheduler, rebuildAfter, absences, writeLease, random, keeper, otherClocks));
+                        open, term, scheduler, rebuildAfter, absences, acts, writeLease, random, keeper, otherClocks));
             }));
         }
         return leader;

@@ -26,7 +26,10 @@ public final class PeerWitnesses {
 
     private static final long MOST_USUAL_NANOS = Duration.ofMillis(100).toNanos();
     private static final int WIDEN_BY = 3;
+
+    /** Since any peer was last heard. One that is heard is far away or has a slow disk, and is waited for as long as a call lasts. */
     private static final Duration PATIENCE = Duration.ofSeconds(1);
+
     private static final Duration TRY_AGAIN_EVERY = Duration.ofMillis(200);
     private static final Duration CALL_LIMIT = Duration.ofSeconds(5);
 
@@ -99,9 +102,11 @@ public final class PeerWitnesses {
     private void widenAfter(Duration pause, Duration waited, Sight sight, CompletableFuture<Void> ended) {
         Duration total = waited.plus(pause);
         Scheduler.Timer timer = scheduler.schedule(pause, () -> {
-            if (total.compareTo(PATIENCE) < 0) {
+            boolean isAnyHeard = catalog.otherClocks().hasHeardSince(scheduler.nanoTime() - PATIENCE.toNanos());
+            Duration left = (isAnyHeard ? CALL_LIMIT : PATIENCE).minus(total);
+            if (left.isPositive()) {
                 nextPeers(WIDEN_BY).forEach(peer -> call(peer, sight, ended));
-                widenAfter(Collections.min(List.of(total, PATIENCE.minus(total))), total, sight, ended);
+                widenAfter(Collections.min(List.of(total, left, PATIENCE)), total, sight, ended);
             } else if (!ended.isDone()) {
                 boolean isNews = !areOutOfReach;
                 areOutOfReach = true;

@@ -32,6 +32,19 @@ class GrantsTest {
                 .contains(new Command.FinishDeletion(DELETION.index()));
     }
 
+    @Test
+    void aNewLeaderDoesNotBeginTheWaitForASilentNodeAgain() {
+        ClusterState state = listing(new NodeInfo("a", "old:9300", "", "", "", true, false));
+        PendingActs acts = new PendingActs();
+        acts.see(state, 0);
+        long electedNanos = Duration.ofSeconds(9).toNanos();
+        Grants grants = new Grants(NodeConfig.WRITE_LEASE, electedNanos, nanos -> nanos, OtherClocks.NONE, acts);
+
+        assertThat(grants.due(state, Lease.LENGTH.toNanos())).isEmpty();
+        assertThat(grants.due(state, Duration.ofSeconds(11).toNanos()))
+                .contains(new Command.FinishDeletion(DELETION.index()));
+    }
+
     private static ClusterState listing(NodeInfo node) {
         return new ClusterState(1, Map.of(node.name(), node), Map.of()).withDeletion("index", DELETION);
     }

@@ -112,6 +112,7 @@ public final class SecondClock implements OtherClocks {
     private volatile boolean votersReply;
 
     private volatile boolean outOfReach;
+    private volatile long heardNanos = Long.MIN_VALUE;
     private Optional<String> quickest = Optional.empty();
     private List<String> quickestTwo = List.of();
 
@@ -246,6 +247,7 @@ public final class SecondClock implements OtherClocks {
                             isProbe,
                             voters()));
             outOfReach = false;
+            heardNanos = now;
             if (isProbe) {
                 // Of probes that went out together, each was sent a moment after the last.
                 if (isFirst && reading.sentNanos() > chosenNanos) {
@@ -318,6 +320,11 @@ public final class SecondClock implements OtherClocks {
         return (need.neverFails() || isRenewed)
                 && voterClocks.allInReachVouchFor(
                         waiter.beganNanos(), need.mostLagNanos, waitedNanos >= GRACE_NANOS, now, voters);
+    }
+
+    @Override
+    public boolean hasHeardSince(long nanos) {
+        return heardNanos > nanos;
     }
 
     @Override
