@@ -27,10 +27,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** An only replica on node a, whose one peer is b. */
 class PeerWitnessesTest {
     private static final ClusterState STATE = new ClusterState(
-            1,
-            Map.of("a", up("a"), "b", up("b")),
-            Map.of(),
-            GroupInfo.unstarted(new UUID(0, 0), 0, 0, List.of("b")));
+            1, Map.of("a", up("a"), "b", up("b")), Map.of(), GroupInfo.unstarted(new UUID(0, 0), 0, 0, List.of("b")));
 
     private record Catalog(ClusterState state, OtherClocks otherClocks) implements MetadataView {
         @Override
@@ -65,7 +62,9 @@ class PeerWitnessesTest {
 
     /** Gives whether the peer had noted the entry by the time of the acknowledgement. */
     private CompletableFuture<Boolean> tell() {
-        return witnesses.tell(new UUID(0, 1), new WitnessedEntry(0, LogLineage.Mark.NONE)).thenApply(_ -> isNoted);
+        return witnesses
+                .tell(new UUID(0, 1), new WitnessedEntry(0, LogLineage.Mark.NONE))
+                .thenApply(_ -> isNoted);
     }
 
     @ParameterizedTest

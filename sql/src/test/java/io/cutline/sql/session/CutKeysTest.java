@@ -257,7 +257,7 @@ class CutKeysTest {
             List<String> wrong = new ArrayList<>();
             for (int turn = 0; turn < 200; turn++) {
                 long least = Collections.max(read);
-                long own = Math.max(1, ++world.newestCut - world.random.nextInt(2) * world.random.nextInt(100));
+                long own = Math.max(1, ++world.newestCut - world.random.nextLong(2) * world.random.nextLong(100));
                 proposedNanos.put(world.newestCut, world.simulation.nowNanos());
                 world.keys
                         .get(world.anyOf(NODES))
