@@ -23,8 +23,17 @@ So every write of S leaves the cuts at least *d* behind. With *d* of 2 s and ste
 **What could be had** is that order for near senders alone. Each cut would void every ticket, so most calls would be sent back, which [costs](../tickets.md#the-cost) about a third more CPU. Each cut would wait for the writes in the log, and all writes for the slowest near sender.
 A sender that is late once would still fall back on clocks. That was reasoned through and not built. It would narrow a fault that takes the suspension of a whole quorum, wall clocks included, for 20 s, and would slow every cluster that never has it.
 
-**Two cheaper ways were weighed later, and not built.**
-- *Two peers vouch for a leader,* as [for a query](440-neighbours-stop-together.md). Each entry and each cut would wait for the slower follower, with the costs measured there, and a suspension of three would do what one of two does now.
-- *A sender tells the assembler of each write that it gives up,* before it tells its client, and that group gets no new cut until its leader has voided the write. That is free while nothing fails. But a sender that cannot reach the assembler must still answer, so it too only asks for one more fault.
+**Two peers could vouch for a leader,** as [for a query](440-neighbours-stop-together.md). Each entry and each cut would wait for the slower follower, and a suspension of three would do what one of two does. That was not built.
 
-So for distant senders the bug cannot be fixed, and for near ones it can, at the cost above. It stays open.
+## Senders that cuts wait for
+
+A sender notes each write that it gives up with no word from the leader that it has expired, before it tells its client (`GivenUpWrites`). It names that expiry in its reply to each cut's gate.
+The assembler passes it on with the question, and the leader moves its own time on to it before it answers. The write is then refused if it comes, and if it is in the log, the leader vouches for no cut until it is decided.
+
+- A later write B is sent after the client was told, so a cut that has B closed its gates after the note, or at least the gate of B's leader. A sender that had closed its own before is a round late, which takes a suspension that ends within that round.
+- The leader does the judging. Had the assembler withheld the group's cuts until the sender heard from the leader, one sender with a broken link could have stopped them.
+- A group is named for as long as it is silent, and for 20 rounds more. It costs nothing while nothing fails.
+
+**Tests.** `GivenUpWritesTest` of `cluster` has the sender and the leader, with the write in a link or in the log. That of `cut` has the way between them. It was not staged on real nodes.
+
+**Left** is a sender that is also cut off from the assembler, or has restarted, by the proof above. `expectedToFail…` shows it.

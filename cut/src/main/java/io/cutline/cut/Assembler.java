@@ -5,6 +5,7 @@ import io.cutline.core.rpc.Scheduler;
 import io.cutline.metadata.ClusterState;
 import io.cutline.metadata.GroupInfo;
 import io.cutline.metadata.IndexInfo;
+import io.cutline.metadata.LeaderTime;
 import io.cutline.metadata.MetadataBlob;
 import io.cutline.metadata.MetadataView;
 import io.cutline.metadata.Timings;
@@ -107,6 +108,7 @@ final class Assembler {
     private long graceNanos;
 
     private CutCalls.Troubles troubles;
+    private Map<UUID, LeaderTime> givenUp = Map.of();
     private boolean hasBeatSinceTick;
     private boolean posting;
 
@@ -142,8 +144,8 @@ final class Assembler {
         long now = scheduler.nanoTime();
         rounds.removeIf(round -> now - round.instant() > CutCalls.ROUND_LIMIT.toNanos());
         agreeOnLosses(state);
-        troubles =
-                new CutCalls.Troubles(silentGroups(state, now), lostEpochs(state), new LinkedHashSet<>(unprovenGroups));
+        troubles = new CutCalls.Troubles(
+                silentGroups(state, now), lostEpochs(state), new LinkedHashSet<>(unprovenGroups), givenUp);
         // A cluster that is forming has enough to do, and no cuts to make.
         List<String> nodes = openIndices(state).isEmpty()
                 ? List.of()
@@ -180,6 +182,8 @@ final class Assembler {
         ReplyGates.Gate gate = new ReplyGates.Gate(term, gates.now());
         branches.close(nodes, gate, grace).thenAccept(turnout -> {
             graceNanos = turnout.missedLeader() ? 2 * grace : grace - Math.ceilDiv(grace, timings.graceDecay());
+            givenUp = turnout.givenUp();
+            troubles = troubles.withGivenUp(givenUp);
             long version = metadataVersion();
             Round round = new Round(gates.now(), version);
             branches.open(nodes, gate, OptionalLong.of(round.instant()), listenerOf(round));

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Supplier;
@@ -28,7 +29,7 @@ final class Closing {
     private final Scheduler scheduler;
     private final long graceNanos;
     private final CompletableFuture<Turnout> done = new CompletableFuture<>();
-    private Turnout turnout = new Turnout(false, false);
+    private Turnout turnout = new Turnout(false, false, Map.of());
 
     private Closing(Scheduler scheduler, long graceNanos) {
         this.scheduler = scheduler;
@@ -44,8 +45,10 @@ final class Closing {
                 awaited.add(child);
             } else {
                 var _ = child.close().get();
-                closing.turnout =
-                        closing.turnout.and(new Turnout(child.link().closings().hasLeader() && child.answers(), false));
+                closing.turnout = closing.turnout.and(new Turnout(
+                        child.link().closings().hasLeader() && child.answers(),
+                        false,
+                        child.answers() ? child.link().closings().givenUp() : Map.of()));
             }
         }
         awaited.sort(Comparator.comparingLong(Child::usualNanos).reversed());
@@ -93,7 +96,7 @@ final class Closing {
             turnout = turnout.and(reply.resultNow());
         } else {
             record.noteMissed();
-            turnout = turnout.and(new Turnout(record.hasLeader(), record.hasLeader()));
+            turnout = turnout.and(new Turnout(record.hasLeader(), record.hasLeader(), record.givenUp()));
         }
     }
 }

@@ -1,16 +1,20 @@
 package io.cutline.cut;
 
+import io.cutline.metadata.LeaderTime;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Map;
 import java.util.OptionalLong;
+import java.util.UUID;
 
-/** How one child in the tree has lately closed its gates. Only the order and the length of waits depend on it. */
+/** How one child in the tree has lately closed its gates. The order and the length of waits depend on it. */
 final class ClosingRecord {
     private static final int SAMPLES = 16;
 
     private final Deque<Long> tookNanos = new ArrayDeque<>();
     private boolean hasLeader = true;
     private boolean overdue;
+    private Map<UUID, LeaderTime> givenUp = Map.of();
 
     void noteClosed(long nanos, CutCalls.Turnout turnout) {
         tookNanos.addLast(nanos);
@@ -18,6 +22,7 @@ final class ClosingRecord {
             tookNanos.removeFirst();
         }
         hasLeader = turnout.hasLeader();
+        givenUp = turnout.givenUp();
         overdue = false;
     }
 
@@ -28,6 +33,11 @@ final class ClosingRecord {
     /** Whether it was waited for in vain, and has closed no gate since. */
     boolean isOverdue() {
         return overdue;
+    }
+
+    /** As it last said. It stands in for a reply that is not waited for. */
+    Map<UUID, LeaderTime> givenUp() {
+        return givenUp;
     }
 
     /** True too until it has said. */

@@ -5,6 +5,7 @@ import io.cutline.cluster.data.Timeline;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.wire.Added;
 import io.cutline.core.wire.Since;
+import io.cutline.metadata.LeaderTime;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -40,11 +41,24 @@ final class CutCalls {
      *
      * @param hasLeader whether any of them leads a group
      * @param missedLeader whether one that does was waited for in vain
+     * @param givenUp by group, when the last write expires that one of them has given up
      */
     @Since(value = 9, early = true)
-    record Turnout(boolean hasLeader, boolean missedLeader) {
+    record Turnout(
+            boolean hasLeader,
+            boolean missedLeader,
+
+            @Since(value = 10, early = true) @Added(tag = 0, skippable = true)
+            Map<UUID, LeaderTime> givenUp) {
         Turnout and(Turnout other) {
-            return new Turnout(hasLeader || other.hasLeader, missedLeader || other.missedLeader);
+            Map<UUID, LeaderTime> both = givenUp;
+            if (!other.givenUp.isEmpty()) {
+                both = new LinkedHashMap<>(givenUp);
+                for (var each : other.givenUp.entrySet()) {
+                    both.merge(each.getKey(), each.getValue(), LeaderTime::later);
+                }
+            }
+            return new Turnout(hasLeader || other.hasLeader, missedLeader || other.missedLeader, both);
         }
     }
 
@@ -85,11 +99,19 @@ final class CutCalls {
      * @param silentGroupMillis the groups that are holding cuts up, and for how long they have
      * @param lostEpochs by index, an epoch that can have no more cuts since some of its writes are gone
      * @param unprovenGroups those that must send their whole lineage, since their last cut is older than its recent part
+     * @param givenUp as in the {@link Turnout} of the last round
      */
     record Troubles(
             Map<UUID, Long> silentGroupMillis,
             Map<UUID, Integer> lostEpochs,
-            @Added(tag = 0, skippable = true) Set<UUID> unprovenGroups) {}
+            @Added(tag = 0, skippable = true) Set<UUID> unprovenGroups,
+
+            @Since(value = 10, early = true) @Added(tag = 1, skippable = true)
+            Map<UUID, LeaderTime> givenUp) {
+        Troubles withGivenUp(Map<UUID, LeaderTime> named) {
+            return new Troubles(silentGroupMillis, lostEpochs, unprovenGroups, named);
+        }
+    }
 
     /**
      * @param clock is drawn at random when a process starts, since a restart is a new clock

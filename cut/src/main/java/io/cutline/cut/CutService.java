@@ -5,6 +5,7 @@ import io.cutline.cluster.data.LocalShards;
 import io.cutline.cluster.data.ReplyGates;
 import io.cutline.cluster.data.Timeline;
 import io.cutline.cluster.data.Timelines;
+import io.cutline.cluster.write.GivenUpWrites;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
@@ -42,6 +43,8 @@ public final class CutService implements Cuts {
     private final MetadataView catalog;
     private final MetadataBlob metadataBlob;
     private final Timelines timelines;
+    private final GivenUpWrites givenUp;
+    private volatile Set<UUID> silentGroups = Set.of();
     private final CutBoard board;
     private final RecentCuts recent;
     private final CutRetention retention;
@@ -62,9 +65,10 @@ public final class CutService implements Cuts {
             MetadataView catalog,
             MetadataBlob metadataBlob,
             Timelines timelines,
+            GivenUpWrites givenUp,
             LocalShards shards,
             RandomGenerator random) {
-        this(transport, scheduler, health, catalog, metadataBlob, timelines, shards, random, Tree.DEFAULT);
+        this(transport, scheduler, health, catalog, metadataBlob, timelines, givenUp, shards, random, Tree.DEFAULT);
     }
 
     CutService(
@@ -74,6 +78,7 @@ public final class CutService implements Cuts {
             MetadataView catalog,
             MetadataBlob metadataBlob,
             Timelines timelines,
+            GivenUpWrites givenUp,
             LocalShards shards,
             RandomGenerator random,
             Tree tree) {
@@ -82,6 +87,7 @@ public final class CutService implements Cuts {
         this.catalog = catalog;
         this.metadataBlob = metadataBlob;
         this.timelines = timelines;
+        this.givenUp = givenUp;
         this.board = new CutBoard(scheduler, catalog);
         this.recent = new RecentCuts(transport, scheduler, catalog, board, tree);
         this.retention = new CutRetention(transport, scheduler, catalog, shards, board, recent, tree);
@@ -147,12 +153,12 @@ public final class CutService implements Cuts {
     /** A leaf replies on the caller's thread, since every gate that has closed waits for it. */
     private CompletableFuture<CutCalls.Closed> close(CutCalls.Close close) {
         CompletableFuture<CutCalls.Turnout> below = close.below().isEmpty()
-                ? CompletableFuture.completedFuture(new CutCalls.Turnout(false, false))
+                ? CompletableFuture.completedFuture(new CutCalls.Turnout(false, false, Map.of()))
                 : DONE.thenComposeAsync(
                         _ -> branches.close(close.below(), close.gate(), close.graceNanos()), scheduler);
         return below.thenApply(turnout -> new CutCalls.Closed(
                 reading(0, () -> gates.close(close.gate())),
-                turnout.and(new CutCalls.Turnout(gates.hasLeader(), false))));
+                turnout.and(new CutCalls.Turnout(gates.hasLeader(), false, givenUp.nameInARound(silentGroups)))));
     }
 
     private CutCalls.Reading reading(long onwardNanos, LongSupplier place) {
@@ -180,6 +186,8 @@ public final class CutService implements Cuts {
         CutCalls.Troubles troubles = beat.troubles().get();
         board.noteTroubles(troubles);
         unprovenGroups = troubles.unprovenGroups();
+        silentGroups = troubles.silentGroupMillis().keySet();
+        troubles.givenUp().forEach(timelines::skipTo);
         List<CutCalls.Publication> publications = beat.publications().stream()
                 .filter(each -> each.before().clock() == clock)
                 .toList();

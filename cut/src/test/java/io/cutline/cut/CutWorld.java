@@ -5,6 +5,7 @@ import io.cutline.cluster.data.LogLineage;
 import io.cutline.cluster.data.ReplyGates;
 import io.cutline.cluster.data.Timeline;
 import io.cutline.cluster.data.Timelines;
+import io.cutline.cluster.write.GivenUpWrites;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.rpc.Scheduler;
@@ -13,6 +14,7 @@ import io.cutline.metadata.ClusterState;
 import io.cutline.metadata.GroupInfo;
 import io.cutline.metadata.IndexInfo;
 import io.cutline.metadata.IndexSettings;
+import io.cutline.metadata.LeaderTime;
 import io.cutline.metadata.MetadataBlob;
 import io.cutline.metadata.MetadataView;
 import io.cutline.metadata.NodeInfo;
@@ -43,6 +45,7 @@ import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -130,6 +133,12 @@ final class CutWorld {
 
     /** By node, the wire level in force there. */
     final Map<String, WireLevel> levels = new HashMap<>();
+
+    final Map<String, GivenUpWrites> givenUp = new HashMap<>();
+    final Map<String, LeaderTime> skippedTo = new HashMap<>();
+
+    /** Is told of a node, and its reading from before the instant that it is asked about. */
+    BiConsumer<String, Long> onQuestion = (_, _) -> {};
 
     /** Whether the gates' own timers fire at any time, as they may on a faulty clock. */
     boolean gateTimersErr;
@@ -230,7 +239,8 @@ final class CutWorld {
                 health,
                 catalog(name),
                 metadataBlob(metadataReplica),
-                timelines(gates, local),
+                timelines(name, gates, local),
+                givenUp.compute(name, (_, _) -> new GivenUpWrites()),
                 shardsOf(name),
                 sim.random(),
                 tree);
@@ -290,7 +300,7 @@ final class CutWorld {
         };
     }
 
-    private Timelines timelines(ReplyGates gates, Map<UUID, Replica> local) {
+    private Timelines timelines(String name, ReplyGates gates, Map<UUID, Replica> local) {
         return new Timelines() {
             @Override
             public ReplyGates gates() {
@@ -298,7 +308,13 @@ final class CutWorld {
             }
 
             @Override
+            public void skipTo(UUID group, LeaderTime expiry) {
+                skippedTo.put(name, expiry);
+            }
+
+            @Override
             public CompletableFuture<Optional<Timeline.Vouched>> committedAt(UUID group, long early, long late) {
+                onQuestion.accept(name, early);
                 CompletableFuture<Void> due = new CompletableFuture<>();
                 Optional.ofNullable(answerDelays.get(group))
                         .ifPresentOrElse(delay -> sim.after(delay, () -> due.complete(null)), () -> due.complete(null));

@@ -31,4 +31,9 @@ public record LeaderTime(long leadership, long nanos) {
     public boolean isBefore(LeaderTime other) {
         return leadership == other.leadership && nanos - other.nanos < 0;
     }
+
+    /** For two instants of a group whose leaderships are its terms. */
+    public LeaderTime later(LeaderTime other) {
+        return leadership < other.leadership || isBefore(other) ? other : this;
+    }
 }

@@ -114,6 +114,7 @@ public final class Node implements AutoCloseable {
                 cluster.catalog(),
                 cluster.metadataBlob(),
                 cluster.data(),
+                cluster.documents().givenUp(),
                 cluster.data(),
                 new SecureRandom());
         namedCuts = new NamedCuts(cluster, cuts, namingThread);

@@ -16,6 +16,7 @@ import io.cutline.core.wire.WireLevel;
 import io.cutline.metadata.ClusterState;
 import io.cutline.metadata.GroupInfo;
 import io.cutline.metadata.IndexInfo;
+import io.cutline.metadata.LeaderTime;
 import io.cutline.metadata.MetadataView;
 import io.cutline.metadata.Timings;
 import io.cutline.raft.ClosedLog;
@@ -257,6 +258,11 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
             }
             return answer;
         });
+    }
+
+    @Override
+    public void skipTo(UUID group, LeaderTime expiry) {
+        Optional.ofNullable(replicas.get(group)).ifPresent(replica -> replica.skipTo(expiry));
     }
 
     /** What this node's open replica of the group has applied, unless the group has gone on without it. */

@@ -88,6 +88,11 @@ final class GroupLeader {
 
     private final UndecidedWrites undecided = new UndecidedWrites();
 
+    /** How far senders have moved this leader's time on in all, and when one last did. */
+    private record Skips(long totalNanos, long lastNanos) {}
+
+    private volatile Skips skips = new Skips(0, Long.MIN_VALUE);
+
     private record Taken(Operation.Apply apply, Request request) {
         LeaderTime expires() {
             return request.expires().orElseThrow();
@@ -149,7 +154,15 @@ final class GroupLeader {
     }
 
     private LeaderTime now(long term) {
-        return new LeaderTime(term, otherClocks.withLosses(scheduler.nanoTime()));
+        return new LeaderTime(term, otherClocks.withLosses(scheduler.nanoTime()) + skips.totalNanos());
+    }
+
+    /** A sender has given up a write that expires then. If this leader's time has yet to come so far, its clock has stood still. One thread calls it. */
+    void skipTo(LeaderTime expiry) {
+        LeaderTime now = now(raft.status().term());
+        if (now.isBefore(expiry)) {
+            skips = new Skips(skips.totalNanos() + expiry.nanos() - now.nanos(), scheduler.nanoTime());
+        }
     }
 
     boolean isShortOfSpace() {
@@ -248,11 +261,12 @@ final class GroupLeader {
 
     /** As far as is known by now. A peer's reply may yet show that the clock had stood still. */
     private boolean hadOverdueWrite(long term, long early, long late) {
-        long earlyWithLosses = otherClocks.withLosses(early);
-        long foundNanos = otherClocks.summedLossSince(early);
+        Skips known = skips;
+        long earlyWithLosses = otherClocks.withLosses(early) + known.totalNanos();
+        long foundNanos = otherClocks.summedLossSince(early) + (known.lastNanos() >= early ? known.totalNanos() : 0);
         return undecided.anyOverdueBetween(
                 new LeaderTime(term, earlyWithLosses - foundNanos),
-                new LeaderTime(term, otherClocks.withLosses(late)),
+                new LeaderTime(term, otherClocks.withLosses(late) + known.totalNanos()),
                 foundNanos);
     }
 

@@ -6,6 +6,7 @@ import io.cutline.core.ErrorCode;
 import io.cutline.metadata.ClusterState;
 import io.cutline.metadata.GroupInfo;
 import io.cutline.metadata.IndexInfo;
+import io.cutline.metadata.LeaderTime;
 import io.cutline.raft.RaftReplica;
 import io.cutline.raft.Replica;
 import io.cutline.shard.Shard;
@@ -125,6 +126,10 @@ public final class GroupReplica implements Replica, Checkpoints.Target {
         return clearance.speaksForCuts()
                 ? leader.committedAt(early, late)
                 : CompletableFuture.completedFuture(Optional.empty());
+    }
+
+    void skipTo(LeaderTime expiry) {
+        leader.skipTo(expiry);
     }
 
     /** As {@link Clearance#judge}. */

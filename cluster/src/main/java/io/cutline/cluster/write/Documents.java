@@ -113,6 +113,10 @@ public final class Documents {
         return context.witness();
     }
 
+    public GivenUpWrites givenUp() {
+        return context.givenUp();
+    }
+
     public LeaderCall.Counts counts() {
         return context.counts();
     }

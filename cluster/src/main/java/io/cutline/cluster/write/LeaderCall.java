@@ -61,9 +61,17 @@ public final class LeaderCall {
             MetadataView catalog,
             LeaderCache leaders,
             Witness witness,
-            Counts counts) {
+            Counts counts,
+            GivenUpWrites givenUp) {
         public Context(Relays relays, Scheduler scheduler, MetadataView catalog, LeaderCache leaders, Witness witness) {
-            this(relays, scheduler, catalog, leaders, witness, new Counts(new LongAdder(), new LongAdder()));
+            this(
+                    relays,
+                    scheduler,
+                    catalog,
+                    leaders,
+                    witness,
+                    new Counts(new LongAdder(), new LongAdder()),
+                    new GivenUpWrites());
         }
     }
 
@@ -71,9 +79,12 @@ public final class LeaderCall {
     private record Expiry(LeaderTime time, long awakeNanos) {
         /** @param said a leader's latest word. A later leader has applied all that earlier terms ever will */
         boolean hasCome(long nowNanos, Optional<LeaderTime> said) {
-            return nowNanos - awakeNanos >= 0
-                    || said.filter(its -> its.leadership() >= time.leadership() && !its.isBefore(time))
-                            .isPresent();
+            return nowNanos - awakeNanos >= 0 || isPastBy(said);
+        }
+
+        boolean isPastBy(Optional<LeaderTime> said) {
+            return said.filter(its -> its.leadership() >= time.leadership() && !its.isBefore(time))
+                    .isPresent();
         }
     }
 
@@ -296,8 +307,7 @@ public final class LeaderCall {
 
     /** A leap of the clock brings the deadline early. If it was a pause, the leader soon says that the time has really passed. */
     private void giveUpOnceExpired() {
-        Optional<LeaderTime> said =
-                context.leaders().of(group.id()).map(Leader::time).map(LeaderTime.Heard::said);
+        Optional<LeaderTime> said = leadersTime();
         long nowNanos = context.leaders().awakeClock().nanoTime();
         if (unanswered.stream().allMatch(expiry -> expiry.hasCome(nowNanos, said))) {
             giveUp(lastProblem);
@@ -306,7 +316,14 @@ public final class LeaderCall {
         }
     }
 
+    private Optional<LeaderTime> leadersTime() {
+        return context.leaders().of(group.id()).map(Leader::time).map(LeaderTime.Heard::said);
+    }
+
     private void giveUp(String problem) {
+        unanswered.stream()
+                .filter(expiry -> !expiry.isPastBy(leadersTime()))
+                .forEach(expiry -> context.givenUp().add(group.id(), expiry.time()));
         result.completeExceptionally(ErrorCode.UNAVAILABLE.error(
                 "the group of shards ",
                 group.firstShard(),

@@ -38,6 +38,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -159,6 +160,11 @@ final class WriteStory {
                 .as("seed %d", seed)
                 .isNotEmpty()
                 .allMatch(read -> read.getNow(null) instanceof Lookup.Found);
+    }
+
+    /** What a cut's round brings from the client's node to the leader. */
+    void passOnGivenUpWrites() {
+        documents.givenUp().nameInARound(Set.of()).values().forEach(leaders.get("n0")::skipTo);
     }
 
     Optional<Long> vouchedAt(long nanos) {

@@ -12,6 +12,7 @@ import io.cutline.cluster.witness.Testimony;
 import io.cutline.cluster.witness.TestimonyCollector;
 import io.cutline.cluster.witness.Verdicts;
 import io.cutline.cluster.write.Documents;
+import io.cutline.cluster.write.GivenUpWrites;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Transport;
 import io.cutline.cut.CutService;
@@ -121,7 +122,15 @@ final class SmallNode implements MetadataView {
                         () -> CompletableFuture.completedFuture(metadata.current()),
                         CutService::floorsIn);
         cuts = new CutService(
-                detours, process, health, this, metadata, groups, (_, _, _) -> Optional.empty(), sim.random());
+                detours,
+                process,
+                health,
+                this,
+                metadata,
+                groups,
+                new GivenUpWrites(),
+                (_, _, _) -> Optional.empty(),
+                sim.random());
         scans = new ModelScans(machine, wire, health, this, groups, cluster.shape.branching());
         process.serve(RECENT, (_, empty) -> CompletableFuture.completedFuture(empty));
         cuts.start();
