@@ -22,7 +22,7 @@ public interface MetadataView {
 
     /** As {@link #leased}, once the metadata's voters have vouched for this node's clock. For a caller that does not see to that itself. */
     default CompletableFuture<ClusterState> surelyLeased() {
-        return otherClocks().vouchForNames().thenCompose(_ -> leased());
+        return leased().thenCompose(_ -> otherClocks().vouchForNames()).thenCompose(_ -> leased());
     }
 
     /** Whether {@link #leased} would complete at once. Every statement asks, so a node must answer without waiting for a lease. */
