@@ -1,5 +1,8 @@
 package io.cutline.exec.coordinator;
 
+import io.cutline.core.ErrorCode;
+import io.cutline.core.cpu.CpuScheduler;
+import io.cutline.core.cpu.Priority;
 import io.cutline.core.data.Vector;
 import io.cutline.exec.exchange.RemoteWork;
 import io.cutline.exec.operator.Context;
@@ -80,9 +83,19 @@ record LocatedScan(
             if (located.isPresent()
                     || !locator.isWorthAwaiting(question.origin())
                     || control.patienceMillis() < Readiness.LOOK_MILLIS) {
+                if (located.isEmpty()) {
+                    endIfReplayedTooEarly(question.origin());
+                }
                 return located;
             }
             control.await(Readiness.nextLook());
+        }
+    }
+
+    /** A replay on a new edition comes before its numbers. To look its keys up would build their dictionary, which is soon of no use. */
+    private void endIfReplayedTooEarly(Origin origin) {
+        if (CpuScheduler.inheritedPriority() == Priority.BACKGROUND && locator.knowsAnotherEditionOf(origin)) {
+            throw ErrorCode.CANCELLED.error("no join index knows the keys of this edition yet");
         }
     }
 

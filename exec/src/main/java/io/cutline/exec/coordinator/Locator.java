@@ -13,6 +13,7 @@ import io.cutline.metadata.NodeHash;
 import io.cutline.plan.algebra.Lists;
 import io.cutline.shard.join.JoinIndices;
 import io.cutline.shard.join.Origin;
+import io.cutline.shard.join.ProjectionState;
 import io.cutline.shard.numbering.Extent;
 import io.cutline.shard.numbering.NumberSet;
 import java.time.Duration;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 
 /** Finds the numbers that spell some keys, in a join index of this node or another. Thread-safe. */
 final class Locator {
@@ -93,6 +95,17 @@ final class Locator {
         return known.getIfPresent(origin) != null
                 || indices.locate(origin, Vector.of(origin.key().type(), List.of()))
                         .isPresent();
+    }
+
+    /** Whether it knows the keys of another index's column of that name, as it does those of an earlier edition. */
+    boolean knowsAnotherEditionOf(Origin origin) {
+        return Stream.concat(
+                        known.asMap().keySet().stream(),
+                        indices.states().stream()
+                                .filter(state -> state.stage() == ProjectionState.Stage.READY)
+                                .flatMap(state -> state.origin().stream()))
+                .anyMatch(other -> !other.index().equals(origin.index())
+                        && other.key().name().equals(origin.key().name()));
     }
 
     /** For an origin that was just not located. */

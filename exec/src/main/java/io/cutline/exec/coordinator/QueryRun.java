@@ -4,6 +4,7 @@ import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.cpu.Effort;
+import io.cutline.core.cpu.Priority;
 import io.cutline.core.cpu.Task;
 import io.cutline.core.data.Batch;
 import io.cutline.core.knob.Knob;
@@ -108,7 +109,11 @@ final class QueryRun implements Execution, OutputBuffer.Owner, IdleHolder {
     }
 
     /** A query that waits keeps its place among the big ones, so it stops waiting when another needs that. */
+    /** A replay would rather time out than go by keys, whose columns would take the room of what it is meant to warm. */
     private long patienceMillis() {
+        if (task.priority() == Priority.BACKGROUND) {
+            return Engine.Query.patienceMillisFor(Optional.empty());
+        }
         long ageMillis =
                 TimeUnit.NANOSECONDS.toMillis(coordinator.host().scheduler().nanoTime() - startNanos);
         return place.holdsUpOthers() ? 0 : Math.max(0, query.patienceMillis() - ageMillis);

@@ -4,8 +4,10 @@ import static io.cutline.exec.coordinator.Plans.count;
 import static io.cutline.exec.coordinator.Plans.join;
 import static io.cutline.exec.coordinator.Plans.scan;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
+import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.data.Batch;
 import io.cutline.exec.Execution;
 import io.cutline.exec.exchange.Branching;
@@ -16,6 +18,7 @@ import io.cutline.shard.ProjectionMode;
 import io.cutline.shard.ShardReader;
 import io.cutline.shard.join.JoinIndices;
 import io.cutline.shard.join.Origin;
+import io.cutline.shard.join.ProjectionState;
 import io.cutline.shard.join.Readiness;
 import io.cutline.shard.numbering.NumberScanner;
 import io.cutline.shard.numbering.Numberings;
@@ -23,9 +26,12 @@ import io.cutline.shard.numbering.Selection;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -49,6 +55,9 @@ class PatienceTest {
 
     private TestCluster cluster;
     private final Set<Origin> soughtOrigins = ConcurrentHashMap.newKeySet();
+
+    private final AtomicInteger waitsLeft = new AtomicInteger(Integer.MAX_VALUE);
+    private volatile boolean hasAnotherEdition;
 
     private void start(EngineSettings settings, UnaryOperator<Numberings> numberings) throws IOException {
         cluster = new TestCluster(
@@ -108,6 +117,33 @@ class PatienceTest {
         assertThat(soughtOrigins).isNotEmpty();
     }
 
+    /** The index is worth waiting for until it has been asked so often. Without patience nobody would ask. */
+    @Test
+    void aReplayWaitsThoughAClientsQueryWouldNot() throws IOException {
+        start(TestCluster.SETTINGS, UnaryOperator.identity());
+        waitsLeft.set(3);
+        try (Execution execution = replay(JOIN)) {
+            assertThat(TestCluster.rows(execution)).containsExactly(List.of(2L * WANTED));
+        }
+        assertThat(waitsLeft).hasNegativeValue();
+    }
+
+    @Test
+    void aReplayOnANewEditionLooksNoKeysUpWithoutItsJoinIndex() throws IOException {
+        start(TestCluster.SETTINGS, UnaryOperator.identity());
+        hasAnotherEdition = true;
+        try (Execution execution = replay(join(Kind.LEFT, scan("orders", 10), scan("suppliers", SUPPLIERS)))) {
+            assertThatThrownBy(() -> TestCluster.rows(execution)).hasMessageContaining("this edition");
+        }
+    }
+
+    private Execution replay(Plan join) {
+        var query = cluster.query(count(join), cluster.cut()).withPatience(0);
+        AtomicReference<Execution> execution = new AtomicReference<>();
+        CpuScheduler.asUpkeep(() -> execution.set(cluster.engine("n3").start(query)));
+        return execution.get();
+    }
+
     private String analysisOf(Plan join, long rows) {
         var query = cluster.query(count(join), cluster.cut()).withPatience(PATIENCE_MILLIS);
         try (Execution execution = cluster.engine("n3").start(query)) {
@@ -124,13 +160,30 @@ class PatienceTest {
 
         @Override
         public boolean isWorthAwaiting(UUID index) {
-            return true;
+            return !hasAnotherEdition && waitsLeft.getAndDecrement() > 0;
+        }
+
+        @Override
+        public List<ProjectionState> states() {
+            var key = Plans.MAPPING.fields().getFirst().column();
+            var state = new ProjectionState(
+                    new UUID(1, 1),
+                    key,
+                    Optional.of(new Origin(new UUID(2, 2), 3, key)),
+                    ProjectionState.Stage.READY,
+                    List.of(),
+                    List.of(),
+                    0,
+                    0,
+                    0,
+                    Optional.empty());
+            return hasAnotherEdition ? List.of(state) : List.of();
         }
 
         @Override
         public boolean isWorthAwaiting(Origin origin) {
             soughtOrigins.add(origin);
-            return true;
+            return !hasAnotherEdition;
         }
     }
 }

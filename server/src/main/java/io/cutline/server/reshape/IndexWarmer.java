@@ -16,6 +16,7 @@ import io.cutline.sql.session.SqlService;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
@@ -35,6 +36,10 @@ record IndexWarmer(ClusterNode node, SqlService sql) {
     static final Duration QUIET_FOR = Duration.ofSeconds(5);
 
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+    /** A node that builds may be too busy to say so in time. One that is listed as up and stays silent for longer is not waited for. */
+    private static final Duration SILENCE_BORNE = Duration.ofSeconds(30);
+
     private static final Duration BETWEEN_REPLAYS = Duration.ofSeconds(1);
     private static final int NODES_ASKED_FOR_QUERIES = 7;
 
@@ -66,16 +71,28 @@ record IndexWarmer(ClusterNode node, SqlService sql) {
             BooleanSupplier isWanted) {
         MetadataView view = new After(node.catalog(), change);
         Stopwatch all = Stopwatch.createStarted();
-        Stopwatch quiet = Stopwatch.createStarted();
+        Stopwatch quiet = Stopwatch.createUnstarted();
+        Stopwatch unheard = Stopwatch.createUnstarted();
         while (!queries.all().isEmpty() && isWanted.getAsBoolean()) {
             if (all.elapsed().compareTo(patience) >= 0) {
                 return false;
             }
             sql.replayOn(view, queries);
-            if (indices.stream().anyMatch(this::isBuildingAnywhere)) {
-                quiet.reset().start();
+            List<Optional<Answer>> answers =
+                    indices.stream().flatMap(index -> answersOf(index).stream()).toList();
+            if (!answers.contains(Optional.empty())) {
+                unheard.reset();
+            } else if (!unheard.isRunning()) {
+                unheard.start();
+            }
+            boolean awaitsSilent = !quietFor.isZero() && unheard.elapsed().compareTo(SILENCE_BORNE) < 0;
+            if (answers.stream()
+                    .anyMatch(answer -> answer.map(Answer::isBuilding).orElse(awaitsSilent))) {
+                quiet.reset();
             } else if (quiet.elapsed().compareTo(quietFor) >= 0) {
                 break;
+            } else if (!quiet.isRunning()) {
+                quiet.start();
             }
             Uninterruptibles.sleepUninterruptibly(BETWEEN_REPLAYS);
         }
@@ -107,11 +124,12 @@ record IndexWarmer(ClusterNode node, SqlService sql) {
         return new Samples(busiest, busiest.size(), true, 0);
     }
 
-    /** A node that does not answer is not waited for. */
-    private boolean isBuildingAnywhere(UUID index) {
+    /** Empty for a node that gave none. */
+    private List<Optional<Answer>> answersOf(UUID index) {
         return askAll(index).stream()
-                .anyMatch(call -> call.handle((answer, failure) -> failure == null && answer.isBuilding())
-                        .join());
+                .map(call ->
+                        call.handle((answer, _) -> Optional.ofNullable(answer)).join())
+                .toList();
     }
 
     List<CompletableFuture<Answer>> askAll(UUID index) {
