@@ -22,3 +22,7 @@ Holding writes for 4 s too was weighed. With uneven keys most bulks share a docu
 **Tests.** `TicketSimulationTest.threeWritesOfOneDocument…` and three cases of `TicketLineTest` failed before. In `slow_node_starves_its_own_writes.py` the writes take 1.1, 2.3 and 3.4 s, and 3.3 s beside counts.
 
 **The cost.** A node with a round trip of 0.95 to 1.9 s now slows the others' writes of the hot documents that it writes too, as a nearer one always did. A count waits for its writes.
+
+**The rest is open.** `TicketSimulationTest.expectedToFailAFarNode…` shows it: beside a write every half second, one through a node 2.4 s away is never saved.
+No fix keeps all three promises. The leader may log that write only if it has heard from its sender since the last other write came (P5). So the others must be held for one round trip, and W28 lets them wait 2 s.
+A relay nearer to the leader does not help, since only the far node knows whether its client has gone.

@@ -1,13 +1,18 @@
-# Beside one slow node, a write with a new field through a sound node takes up to 12.6 s (871, open)
+# Beside one slow node, a write with a new field through a sound node took up to 12.6 s (871)
 
-Found by a model's independent test. This is its report.
+Found by a model's independent test.
 
-**Promise.** P6: writes resume within 5 s. I found nothing on this wait in `known.md` or the manual.
+**How it showed.** One follower had a round trip of 3.4 s. Six documents, each with a new dynamic field, went through a sound node a second apart. They took 6 to 12.6 s, where promise 6 allows 5. 5ab525a0 has it too.
 
-**What happens.** One follower has a round trip of 3.4 s. Six documents, each with a new dynamic field, go through a sound node a second apart, from 10 s after the fault began. They take 6 to 12.6 s. With a round trip of 1.5 s, beside a feed, they took 3.7 to 7.3 s.
+**The cause.** Such a write waited as `PUT /_mapping` does: three times for up to 3 s until every responsive node had the newest state, and then until every node had the field or had lost its lease of 10 s.
 
-**Cause** (read, not proved). `ClusterAdmin.changeMapping` waits for `spreadToLeased`: until the slow node has confirmed the change, or a whole lease of 10 s has passed. It is not the line of tickets, since it is the same with no write through the slow node.
+**The fix.** It waits for the other nodes for half a second at most. The [reason for the long wait](woken-node-misses-field.md) does not hold for a field that comes with a write:
 
-**Runs** (`slow_node_holds_up_new_fields.py`). 6 of 6 were late, as in three runs of earlier forms that had counts, and a feed or none. Control (a known field): 0.1 s at most.
+- A query on a node that lags reads a cut from before that write, or first fetches a state that is as new as its cut.
+- `GET /_mapping` asks the metadata's leader, and so does a statement that names an unknown column.
+- A writer that lacks the field offers it, and learns its type. The groups have it before the write is sent.
+- A second write of that field never waited, and so could be answered before the first.
 
-**5ab525a0** has it too: 6 of 6, 6.3 to 11.6 s, in the form with a feed.
+**Tests.** `AdminTest.theFieldsOfAWriteWaitForNoSilentNodesLease` failed before, as did `slow_node_holds_up_new_fields.py`.
+
+**Cost.** On a node that has not heard the metadata for over half a second, `SELECT *` at a cut from before the write lacks that column. `PUT /_mapping` waits as before.

@@ -1,13 +1,15 @@
-# Large documents through a slow node rob each other of their kept room, and get 503 (874, open)
+# Large documents through a slow node robbed each other of their kept room, and got 503 (874)
 
-Found by a model's independent test. This is its report.
+Found by a model's independent test.
 
-**Promise.** B5, W12, W13, and 753's entry: up to 3.9 s a sender gets in unless a faster node writes its documents.
+**How it showed.** A follower had a round trip of 2.4 s, and somebody counted twice a second. Of five different documents of 9 MB through it, three got 503 after 20 s. Nobody else wrote.
 
-**What happens.** A follower has a round trip of 2.4 s, and somebody counts twice a second. Of five different documents of 9 MB through it, three get 503 after 20 s. Nobody else writes.
+**The cause.** A wide document that is sent back is sure of its turn for 500 ms. The next one then dropped it whole. Its confirmation got `NOT_KEPT`, its place in the line lapsed while it was sent again, and that copy dropped another.
 
-**Cause** (read, not proved). For a far sender `TicketLine.reserve` holds the place for 4 s, but returns 100 ms, so `KeptWrites.keep` makes a wide document sure of its turn for only 500 ms. The same node's next one drops it, its confirmation gets `NOT_KEPT`, and the copy that it sends again drops another. Each costs two more round trips.
+**The fix.** It gives up only its turn. Its bytes stay, as a cache that anyone who lacks room may take. When its confirmation comes, it waits for a turn again and takes its place.
 
-**Runs** (`large_documents_rob_each_other.py`). 3 of 5 failed, and 2 of 4 in a probe. With a round trip of 1.5 s, four were saved in 7 to 13 s. Control (0.9 MB): all five in 7.5 s.
+**Not chosen.** To keep the turn for the 4 s of its place would have let one slow node [hold up all others' wide documents](751-slow-node-fills-the-leaders-room.md).
 
-**5ab525a0:** not run with this script. By 753 every such write starved there, so this is a rest of 753, and no regression.
+**Tests.** `WaitingWriteTest.aWideWriteThatHasGivenUpItsTurn…` and `…OfASenderThatProvesSlow…` failed before, as did `large_documents_rob_each_other.py`.
+
+**Cost.** The bytes of a wide document that nobody confirms stay for 10 s, as those of any write do, unless their room is needed. They used to go with its turn, after 2 s, which cost every far sender a second copy. With that left in, two of the five still failed on busy cores.

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
+import io.cutline.cluster.meta.MetadataClient;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.FieldType;
@@ -89,6 +90,35 @@ class AdminTest {
                     .offerFields(stale, now -> now.templates().isPresent() ? MAPPING.fields() : List.of())
                     .join();
             assertThat(wider.mapping().field("n")).isPresent();
+        }
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void theFieldsOfAWriteWaitForNoSilentNodesLease() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 1).start(0, 1);
+                Stalls stalls = new Stalls(root)) {
+            cluster.awaitGreen();
+            Mapping dynamic = new Mapping(List.of(), Map.of(Mapping.ROOT, Mapping.Dynamic.TRUE), "", 0, 0);
+            cluster.admin()
+                    .createIndex("a", new IndexSettings(1, 0, 1), dynamic)
+                    .join();
+            IndexInfo index = cluster.state().requireIndex("a");
+            CompletableFuture<Void> woken = new CompletableFuture<>();
+            ((MetadataClient) cluster.node(1).catalog()).listen(_ -> woken.join());
+            try {
+                long startNanos = System.nanoTime();
+                IndexInfo wider = cluster.node(0)
+                        .admin()
+                        .offerFields(index, _ -> MAPPING.fields())
+                        .join();
+                Duration took = Duration.ofNanos(System.nanoTime() - startNanos);
+
+                assertThat(wider.mapping().field("n")).isPresent();
+                stalls.assertUnlessStalledFor(SILENCE, () -> assertThat(took).isLessThan(Duration.ofSeconds(5)));
+            } finally {
+                woken.complete(null);
+            }
         }
     }
 

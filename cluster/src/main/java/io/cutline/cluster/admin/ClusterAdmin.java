@@ -39,6 +39,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -48,6 +49,9 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
     private static final Duration OPEN_LIMIT = Duration.ofMinutes(2);
     /** Time for a failover of the metadata, and then for a silent node's lease to lapse. */
     private static final Duration DELETE_LIMIT = Duration.ofSeconds(20);
+
+    /** So long a write with a new field waits for every node to hear of it. */
+    private static final Duration PROMPT_SPREAD = Duration.ofMillis(500);
 
     private static final Duration FOUNDERS_LIMIT = Duration.ofSeconds(30);
     private static final Duration LOOK_EVERY = Duration.ofMillis(10);
@@ -214,7 +218,7 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
 
     @Override
     public CompletableFuture<IndexInfo> offerFields(IndexInfo index, Function<Mapping, List<Mapping.Field>> newTo) {
-        return supply(() -> changeMapping(index.name(), index.uuid(), List.of(), held -> {
+        return supply(() -> changeMapping(index.name(), index.uuid(), List.of(), Reach.PROMPT_NODES, held -> {
                     List<Mapping.Field> fields = newTo.apply(
                             metadata.state().requireIndex(index.name()).mapping());
                     return new Command.OfferFields(index.name(), held.inPlaceOf(fields));
@@ -235,7 +239,7 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
         // Every node must hear that an import has begun. Only the groups go by its later rounds.
         return supply(() -> index.mapping().isBeingImported()
                         ? changeForGroups(index, begin)
-                        : changeMapping(index.name(), index.uuid(), List.of(), begin))
+                        : changeMapping(index.name(), index.uuid(), List.of(), Reach.EVERY_NODE, begin))
                 .thenApply(changed -> changed.mapping().revision());
     }
 
@@ -251,7 +255,7 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
         metadata.syncPatiently().get();
         for (IndexInfo holder = awaitOpen(index); ; ) {
             try {
-                changeMapping(index, holder.uuid(), declared, given);
+                changeMapping(index, holder.uuid(), declared, Reach.EVERY_NODE, given);
                 return;
             } catch (CutlineException | ExecutionException failure) {
                 boolean mayBeBehind = CutlineException.of(failure).code() == ErrorCode.UNAVAILABLE
@@ -265,6 +269,15 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
         }
     }
 
+    /** Who knows of a change to a mapping by the time it is answered. */
+    private enum Reach {
+        /** A node that lacked a field would leave it out of *, and could take its name for an outer query's column. */
+        EVERY_NODE,
+
+        /** For fields that come with a write. A node that lacks one reads a cut from before that write, or first fetches a newer state. */
+        PROMPT_NODES
+    }
+
     /**
      * Shards keep the fields that a loss of metadata has made it forget, and their values can be read as no other type. So after a rescue
      * the groups take new fields first. They are asked again afterwards, as a node that is cut off may still send a forgotten one.
@@ -273,10 +286,10 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
      * @param declared must agree with the groups even if the metadata has them already
      */
     private IndexInfo changeMapping(
-            String index, UUID meant, List<Mapping.Field> declared, Function<HeldMappings, Command> given)
+            String index, UUID meant, List<Mapping.Field> declared, Reach reach, Function<HeldMappings, Command> given)
             throws InterruptedException, ExecutionException {
         boolean rescued = metadata.syncPatiently().get().metadata().rescue().number() > 0;
-        IndexInfo open = awaitOpen(index);
+        IndexInfo open = reach == Reach.EVERY_NODE ? awaitOpen(index) : awaitOpenHere(index);
         HeldMappings held = heldMappings(open);
         Command command = new Command.Together(List.of(new Command.RequireIndex(index, meant), given.apply(held)));
         ClusterState state = metadata.state();
@@ -295,15 +308,33 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
             documents.pushMapping(wanted).get();
             heldMappings(wanted).refuseClashes(fields);
         }
-        // A node that lacked the field would leave it out of *, and could take its name for an outer query's column.
-        CompletableFuture<Void> spread = metadata.spreadToLeased(change(command));
-        IndexInfo changed = awaitOpen(index);
+        CompletableFuture<Void> spread;
+        IndexInfo changed;
+        if (reach == Reach.EVERY_NODE) {
+            spread = metadata.spreadToLeased(change(command));
+            changed = awaitOpen(index);
+        } else {
+            spread = changeWithoutSlowNodes(command);
+            changed = awaitOpenHere(index);
+        }
         if (!changed.uuid().equals(meant)) {
             throw ErrorCode.UNAVAILABLE.error("index [", index, "] was replaced meanwhile");
         }
         documents.pushMapping(changed).get();
         spread.get();
         return changed;
+    }
+
+    /** Returns once this node has the change. What it gives ends when the others have, or when a write has waited long enough. */
+    private CompletableFuture<Void> changeWithoutSlowNodes(Command command)
+            throws InterruptedException, ExecutionException {
+        long version = metadata.submit(command).get();
+        CompletableFuture<Void> spread = metadata.spread(version)
+                .thenRun(() -> {})
+                .completeOnTimeout(null, PROMPT_SPREAD.toNanos(), TimeUnit.NANOSECONDS);
+        metadata.syncPatiently().get();
+        awaitSecondVoter();
+        return spread;
     }
 
     /** For a change of a mapping that adds no field. It waits for no silent node's lease. */
@@ -447,6 +478,11 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
     private IndexInfo awaitOpen(String name) throws InterruptedException, ExecutionException {
         openWithin(name, OPEN_LIMIT);
         return metadata.spread(metadata.state().version()).get().requireIndex(name);
+    }
+
+    private IndexInfo awaitOpenHere(String name) throws InterruptedException {
+        openWithin(name, OPEN_LIMIT);
+        return metadata.state().requireIndex(name);
     }
 
     private void openWithin(String name, Duration limit) throws InterruptedException {

@@ -373,21 +373,22 @@ final class GroupLeader {
         if (!came.isBefore(request.expires().orElseThrow())) {
             return CompletableFuture.completedFuture(sendAgain(request, Reason.EXPIRED));
         }
-        Optional<KeptWrites.Kept> kept = gate.sentBack().take(machine, id);
+        Optional<KeptWrites.Returned> kept = gate.sentBack().take(machine, id);
         Optional<Operation.Apply> wanted = switch (request.operation()) {
             case Operation.Confirm confirm ->
-                kept.map(KeptWrites.Kept::apply).filter(apply -> apply.writeCount() == confirm.writeCount());
+                kept.map(KeptWrites.Returned::apply).filter(apply -> apply.writeCount() == confirm.writeCount());
             case Operation whole -> Optional.of((Operation.Apply) whole);
         };
         if (wanted.isEmpty()) {
-            kept.ifPresent(other -> other.room().leave().run());
+            kept.flatMap(KeptWrites.Returned::room)
+                    .ifPresent(room -> room.leave().run());
             return CompletableFuture.completedFuture(sendAgain(request, Reason.NOT_KEPT));
         }
         Operation.Apply apply = wanted.get();
         Batcher<Taken, Reply> ofItsTerm = entries;
-        CompletableFuture<WriteGate.Verdict> admission = kept.isEmpty()
-                ? gate.admit(apply, machine)
-                : CompletableFuture.completedFuture(kept.get().room());
+        CompletableFuture<WriteGate.Verdict> admission = kept.flatMap(KeptWrites.Returned::room)
+                .map(CompletableFuture::<WriteGate.Verdict>completedFuture)
+                .orElseGet(() -> gate.admit(apply, machine));
         CompletableFuture<Reply> reply = admission.thenCompose(verdict -> switch (verdict) {
             case WriteGate.Verdict.Refused(ErrorCode code, String reason) ->
                 CompletableFuture.completedFuture(new Reply.Refused(code, reason));

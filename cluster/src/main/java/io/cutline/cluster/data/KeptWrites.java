@@ -19,14 +19,15 @@ import java.util.function.LongSupplier;
  * The writes that this node's leaders have sent back, with their room. Their senders need not send them twice, nor wait again. Thread-safe.
  *
  * <p>They are sure of that room only while their place in the line is held, since two requests could otherwise take turns at robbing each
- * other. After that they are a cache: whoever lacks room takes theirs, and their senders send them again.
+ * other. After that they are a cache: whoever lacks room takes theirs, and their senders send them again. A wide document that another
+ * waits for gives up only its turn. It stays, since a slow sender would lose its place while it sent that again.
  */
 final class KeptWrites {
     /** A sender that needs longer for one round trip has no time for another. */
     private static final Duration KEEP_FOR = Duration.ofSeconds(10);
 
-    /** Beyond what a sender is known to take, since a wide document also has room in the memtables. */
-    private static final Duration KEEP_WIDE_FOR = Duration.ofSeconds(2);
+    /** Beyond what a sender is known to take, since a wide document's turn is room in the memtables. */
+    private static final Duration KEEP_TURN_FOR = Duration.ofSeconds(2);
 
     /**
      * A sender whose place is held for longer is slow. A wide document is sure of its turn for this long in any case, since it may have
@@ -35,6 +36,9 @@ final class KeptWrites {
     private static final Duration BRIEF_HOLD = Duration.ofMillis(500);
 
     record Kept(Operation.Apply apply, WriteGate.Verdict.Admitted room) {}
+
+    /** @param room empty if it has given up its turn, and must be admitted again */
+    record Returned(Operation.Apply apply, Optional<WriteGate.Verdict.Admitted> room) {}
 
     private record Key(GroupMachine group, UUID id) {}
 
@@ -60,7 +64,10 @@ final class KeptWrites {
     private final BooleanSupplier doesAWideOneWait;
     private final Map<Key, Entry> byKey = new HashMap<>();
     private final NavigableSet<Entry> all = new TreeSet<>(LEAST_SURE_FIRST);
+
+    /** Those with a wide document that still has its turn. */
     private final NavigableSet<Entry> wide = new TreeSet<>(LEAST_SURE_FIRST);
+
     private long serials;
     private long bytes;
     private long slowBytes;
@@ -93,23 +100,30 @@ final class KeptWrites {
         all.add(entry);
         bytes += entry.bytes();
         slowBytes += entry.slowBytes();
-        entry.timers()
-                .add(clock.schedule(isWide ? KEEP_WIDE_FOR.plusNanos(2 * delayNanos) : KEEP_FOR, () -> drop(entry)));
+        entry.timers().add(clock.schedule(KEEP_FOR, () -> drop(entry)));
         if (isWide) {
             wide.add(entry);
+            entry.timers().add(clock.schedule(KEEP_TURN_FOR.plusNanos(2 * delayNanos), () -> endTurn(entry)));
             entry.timers().add(clock.schedule(sureFor, () -> {
                 if (doesAWideOneWait.getAsBoolean()) {
-                    drop(entry);
+                    endTurn(entry);
                 }
             }));
         }
     }
 
     /** The caller must give the room back. */
-    synchronized Optional<Kept> take(GroupMachine group, UUID id) {
-        return Optional.ofNullable(byKey.get(new Key(group, id)))
-                .filter(this::remove)
-                .map(Entry::kept);
+    synchronized Optional<Returned> take(GroupMachine group, UUID id) {
+        return Optional.ofNullable(byKey.get(new Key(group, id))).map(entry -> {
+            Kept kept = entry.kept();
+            if (!wide.contains(entry)
+                    && WriteEntry.wideAmong(kept.apply().shards()).isPresent()) {
+                drop(entry);
+                return new Returned(kept.apply(), Optional.empty());
+            }
+            remove(entry);
+            return new Returned(kept.apply(), Optional.of(kept.room()));
+        });
     }
 
     synchronized long bytes() {
@@ -118,22 +132,24 @@ final class KeptWrites {
 
     /** Gives back the room of one request that is no longer sure of it. False if there is none. */
     synchronized boolean dropOne() {
-        return dropFirstOf(all);
-    }
-
-    /** As {@link #dropOne}, for all with a wide document. */
-    synchronized void dropWide() {
-        while (dropFirstOf(wide)) {
-            // Each may have the turn.
-        }
-    }
-
-    private boolean dropFirstOf(NavigableSet<Entry> entries) {
-        if (entries.isEmpty() || entries.first().isSure()) {
+        if (all.isEmpty() || all.first().isSure()) {
             return false;
         }
-        drop(entries.first());
+        drop(all.first());
         return true;
+    }
+
+    /** Of all the wide documents that are no longer sure of theirs. */
+    synchronized void endTurns() {
+        while (!wide.isEmpty() && !wide.first().isSure()) {
+            endTurn(wide.first());
+        }
+    }
+
+    private synchronized void endTurn(Entry entry) {
+        if (wide.remove(entry)) {
+            entry.kept().room().endTurn().run();
+        }
     }
 
     private synchronized void drop(Entry entry) {

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -29,8 +30,15 @@ public final class WriteGate {
     private static final Duration MOST_WAIT_FOR_ROOM = Duration.ofSeconds(15);
 
     sealed interface Verdict {
-        /** @param leave is to be run once, when the writes have been applied or have failed */
-        record Admitted(Runnable leave) implements Verdict {}
+        /**
+         * @param leave is to be run once, when the writes have been applied or have failed
+         * @param endTurn may be run before that, for writes that will not be applied with this room. Only their bytes then stay charged
+         */
+        record Admitted(Runnable leave, Runnable endTurn) implements Verdict {
+            Admitted(Runnable leave) {
+                this(leave, () -> {});
+            }
+        }
 
         record Refused(ErrorCode code, String reason) implements Verdict {}
     }
@@ -74,20 +82,16 @@ public final class WriteGate {
             return CompletableFuture.completedFuture(new Verdict.Admitted(() -> underWay.release(bytes)));
         }
         wideWaiting.incrementAndGet();
-        sentBack.dropWide();
+        sentBack.endTurns();
         // Those that wait leave room for ordinary writes.
         long aheadBytes = wideBytes.getAndAdd(bytes);
-        Runnable release = () -> {
-            wideBytes.addAndGet(-bytes);
-            underWay.release(bytes);
-        };
         if (aheadBytes > 0 && aheadBytes + bytes > underWay.allowanceBytes() / 4 * 3) {
             wideWaiting.decrementAndGet();
-            release.run();
+            releaseWide(bytes);
             return refuse(ErrorCode.OVERLOADED, "the shard's leader has too many large documents under way");
         }
         return CompletableFuture.supplyAsync(
-                        () -> verdictOn(machine.reserveRoom(apply.id(), wide.get(), MOST_WAIT_FOR_ROOM), release),
+                        () -> verdictOn(machine.reserveRoom(apply.id(), wide.get(), MOST_WAIT_FOR_ROOM), bytes),
                         Thread.ofPlatform().name("write-gate").daemon()::start)
                 .whenComplete((_, _) -> wideWaiting.decrementAndGet());
     }
@@ -107,17 +111,30 @@ public final class WriteGate {
         return true;
     }
 
-    private static Verdict verdictOn(Optional<Shard.Room> room, Runnable release) {
+    private void releaseWide(int bytes) {
+        wideBytes.addAndGet(-bytes);
+        underWay.release(bytes);
+    }
+
+    private Verdict verdictOn(Optional<Shard.Room> room, int bytes) {
         if (room.isEmpty()) {
-            release.run();
+            releaseWide(bytes);
             return new Verdict.Refused(
                     ErrorCode.OVERLOADED,
                     "large documents arrive faster than they can be saved; nothing was applied, try again shortly");
         }
-        return new Verdict.Admitted(() -> {
-            room.get().close();
-            release.run();
-        });
+        var hasTurn = new AtomicBoolean(true);
+        Runnable endTurn = () -> {
+            if (hasTurn.getAndSet(false)) {
+                room.get().close();
+                wideBytes.addAndGet(-bytes);
+            }
+        };
+        Runnable leave = () -> {
+            endTurn.run();
+            underWay.release(bytes);
+        };
+        return new Verdict.Admitted(leave, endTurn);
     }
 
     private static CompletableFuture<Verdict> refuse(ErrorCode code, String reason) {

@@ -27,7 +27,9 @@ import java.util.function.Predicate;
  * Used only on the scheduler's thread.
  */
 public final class LeaderCache {
-    private static final Duration POLL_TIMEOUT = Duration.ofSeconds(2);
+    /** A node that is further away has no time left to send a write. Further polls do not wait for this. */
+    private static final Duration POLL_TIMEOUT = Duration.ofSeconds(10);
+
     private static final long POLL_GAP_NANOS = Duration.ofMillis(40).toNanos();
 
     /** A bulk may poll hundreds of groups at once, and polling them again before any has answered would only slow that. */

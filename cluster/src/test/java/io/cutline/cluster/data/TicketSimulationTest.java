@@ -272,6 +272,22 @@ class TicketSimulationTest {
         assertThat(clients.sent).allMatch(write -> write.isAcknowledged);
     }
 
+    /** 753. It would have to hold the others up for longer than a write may wait. */
+    @Test
+    void expectedToFailAFarNodeGetsAWriteInToADocumentThatOthersKeepWriting() {
+        Clients clients = new Clients(1, List.of(), 2, Bug.NONE);
+        clients.write(clients.story.crowd.getFirst(), List.of("first"), NEVER);
+        clients.sim.run(Duration.ofSeconds(2));
+        clients.sim.network().slowDown("c0", Duration.ofMillis(2400));
+        Sent far = clients.write(clients.story.crowd.getFirst(), List.of("hot"), NEVER);
+        for (int write = 0; write < 50; write++) {
+            clients.write(clients.story.crowd.getLast(), List.of("hot"), NEVER);
+            clients.sim.run(Duration.ofMillis(500));
+        }
+
+        assertThat(clients.sent).filteredOn(write -> !write.isAcknowledged).containsExactly(far);
+    }
+
     @Test
     void aNodeThatHangsHoldsUpAHotDocumentOnlyBriefly() {
         Clients clients = new Clients(1, List.of(), 2, Bug.NONE);

@@ -88,6 +88,8 @@ class WaitingWriteTest {
 
         assertThat(shard.ids()).containsExactly("later");
         assertThat(roomsClosed).hasValue(1);
+        clock.advance(Duration.ofSeconds(8));
+        assertThat(shard.ids()).containsExactly("later");
         assertThat(underWay.usedBytes()).isZero();
     }
 
@@ -179,6 +181,36 @@ class WaitingWriteTest {
 
         assertThat(turnEnded).isDone();
         assertThat(sound.join()).isInstanceOf(Reply.Done.class);
+    }
+
+    /** A sender's first attempt does not say how far away it is. */
+    @Test
+    void aWideWriteOfASenderThatProvesSlowNeedsOnlyAConfirmation() {
+        room.complete(null);
+        Request slow = withOldTicket(request("slow", WIDE_BYTES), Duration.ZERO);
+        assertThat(leader.answer(slow).join()).isInstanceOf(Reply.SendAgain.class);
+        clock.advance(Duration.ofMillis(2400));
+        assertThat(roomsClosed).hasValue(1);
+
+        assertThat(leader.answer(confirmation(slow, 1)).join()).isInstanceOf(Reply.Done.class);
+        assertThat(underWay.usedBytes()).isZero();
+    }
+
+    @Test
+    void aWideWriteThatHasGivenUpItsTurnStillNeedsOnlyAConfirmation() {
+        room.complete(null);
+        Request slow = withOldTicket(request("slow", WIDE_BYTES), Duration.ofMillis(2400));
+        assertThat(leader.answer(slow).join()).isInstanceOf(Reply.SendAgain.class);
+        clock.advance(Duration.ofMillis(600));
+        assertThat(leader.answer(request("other", WIDE_BYTES)).join()).isInstanceOf(Reply.Done.class);
+        assertThat(roomsClosed).hasValue(2);
+        clock.advance(Duration.ofMillis(1800));
+
+        assertThat(leader.answer(confirmation(slow, 1)).join()).isInstanceOf(Reply.Done.class);
+        assertThat(shard.ids()).containsExactly("other", "slow");
+        assertThat(roomsTaken).hasValue(3);
+        assertThat(roomsClosed).hasValue(3);
+        assertThat(underWay.usedBytes()).isZero();
     }
 
     private List<Request> fillWithWritesThatAreSentBack(Duration roundTrip) {

@@ -104,6 +104,16 @@ class LeaderCacheTest {
     }
 
     @Test
+    void aNodeThatIsSecondsAwayStillFindsTheSuccessor() {
+        sim.network().slowDown("client", Duration.ofSeconds(5));
+        sim.node("a").orElseThrow().crash();
+        elect("b");
+        sim.run(Duration.ofSeconds(18));
+
+        assertThat(writesByNode).containsEntry("b", GROUPS);
+    }
+
+    @Test
     void aWriteGoesToTheSuccessorAsSoonAsThatIsKnown() {
         sim.node("a").orElseThrow().pause();
         elect("b");
