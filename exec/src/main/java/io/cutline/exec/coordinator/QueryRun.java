@@ -109,9 +109,9 @@ final class QueryRun implements Execution, OutputBuffer.Owner, IdleHolder {
     }
 
     /** A query that waits keeps its place among the big ones, so it stops waiting when another needs that. */
-    /** A replay would rather time out than go by keys, whose columns would take the room of what it is meant to warm. */
     private long patienceMillis() {
         if (task.priority() == Priority.BACKGROUND) {
+            // A replay would rather time out than go by keys, whose columns would crowd out what it is to warm.
             return Engine.Query.patienceMillisFor(Optional.empty());
         }
         long ageMillis =
