@@ -287,6 +287,11 @@ public final class CutService implements Cuts {
     }
 
     @Override
+    public OtherClocks.Check checkClock(List<IndexInfo> read) {
+        return catalog.otherClocks().check(read);
+    }
+
+    @Override
     public Standing unvouchedStandingOf(IndexInfo index) {
         Standing known = standingOf(index);
         return new Standing(

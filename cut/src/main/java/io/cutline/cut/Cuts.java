@@ -41,6 +41,11 @@ public interface Cuts {
         return OtherClocks.Check.NONE;
     }
 
+    /** The same, for a query that reads these indices. */
+    default OtherClocks.Check checkClock(List<IndexInfo> read) {
+        return checkClock();
+    }
+
     /** Never waits. */
     Standing standingOf(IndexInfo index);
 

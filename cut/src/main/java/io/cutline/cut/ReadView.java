@@ -66,6 +66,14 @@ public record ReadView(Cut cut, ClusterState state) {
                                 : OptionalLong.empty());
     }
 
+    /** The last version that gave an index its name while the cut was being taken, if any did. */
+    public OptionalLong straddledVersion() {
+        return state.indices().values().stream()
+                .mapToLong(IndexInfo::namedIn)
+                .filter(version -> version > cut.metadataVersion() && version <= cut.postedVersion())
+                .max();
+    }
+
     /** Whether it had them, and the cut has its rows. */
     public boolean shows(IndexInfo index, boolean byAlias) {
         return cut.covers(index) && hasNamesOf(index, byAlias);

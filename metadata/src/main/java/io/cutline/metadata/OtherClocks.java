@@ -1,6 +1,7 @@
 package io.cutline.metadata;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** What other clocks say of this node's. A hypervisor can stop that, and a cut or a lease would then seem younger than it is. */
@@ -43,6 +44,11 @@ public interface OtherClocks {
     /** Begins to find out whether all is known. Call it before reading an age or a lease, and ask for the outcome before anyone is told. */
     default Check check() {
         return Check.NONE;
+    }
+
+    /** The same, for the age of a cut of these indices. Their replicas may have taken writes while all other vouchers stood still. */
+    default Check check(List<IndexInfo> read) {
+        return check();
     }
 
     /**

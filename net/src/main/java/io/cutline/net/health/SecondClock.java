@@ -4,6 +4,7 @@ import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.metadata.ClusterState;
+import io.cutline.metadata.IndexInfo;
 import io.cutline.metadata.NodeInfo;
 import io.cutline.metadata.OtherClocks;
 import io.cutline.net.transport.ClockReading;
@@ -102,6 +103,7 @@ public final class SecondClock implements OtherClocks {
     private volatile boolean repliesCome;
 
     private final VoterClocks voterClocks;
+    private final ReplicaClocks replicaClocks;
     private volatile boolean hasNeededVoters;
     private volatile long renewedNanos = Long.MIN_VALUE;
     private CompletableFuture<Void> nextRound = CompletableFuture.completedFuture(null);
@@ -136,6 +138,11 @@ public final class SecondClock implements OtherClocks {
         this.wallClock = wallClock;
         this.state = state;
         voterClocks = new VoterClocks(self);
+        replicaClocks = new ReplicaClocks(
+                self, scheduler, node -> voterClocks.isOutOfReach(node, scheduler.nanoTime()), node -> {
+                    noteProbes(List.of(node));
+                    health.peer(node).probeForItsClock();
+                });
         scheduler.repeat(MEET_EVERY, this::meetWitnesses);
         // Often, so that a step is not held against what came long after it.
         scheduler.repeat(Duration.ofMillis(200), this::readWallClock);
@@ -238,6 +245,7 @@ public final class SecondClock implements OtherClocks {
             long twiceNanos = peers.vouchedTwiceNanos();
             boolean isProbe = reading.rpc().name().equals(Peer.PROBE.name());
             long now = scheduler.nanoTime();
+            long lostNanos = byPeers.total();
             peers.hear(reading, now)
                     .ifPresent(sinceNanos -> voterClocks.hear(
                             reading.node(),
@@ -246,6 +254,7 @@ public final class SecondClock implements OtherClocks {
                             now - reading.sentNanos(),
                             isProbe,
                             voters()));
+            replicaClocks.hear(reading.node(), reading.sentNanos(), byPeers.total() != lostNanos);
             outOfReach = false;
             heardNanos = now;
             if (isProbe) {
@@ -280,6 +289,7 @@ public final class SecondClock implements OtherClocks {
             probeAfter(scheduler.nanoTime(), othersNeed);
         }
         served.forEach(waiter -> waiter.vouched().complete(null));
+        replicaClocks.serve();
     }
 
     private boolean hasTasks(String node, long nowNanos) {
@@ -335,6 +345,21 @@ public final class SecondClock implements OtherClocks {
     @Override
     public Check check() {
         return check(voters().vouchForQueries() ? Need.VOTERS : Need.NOBODY);
+    }
+
+    @Override
+    public Check check(List<IndexInfo> read) {
+        if (read.isEmpty() || voters().isCrowd() || isAlone()) {
+            return check();
+        }
+        long beganNanos = scheduler.nanoTime();
+        Set<List<String>> groups = ReplicaClocks.groupsOf(read);
+        Check ofPeers = check();
+        replicaClocks.begin(beganNanos, groups);
+        return patience -> ofPeers.outcome(patience)
+                .thenCompose(wasRight -> wasRight
+                        ? replicaClocks.outcome(beganNanos, groups)
+                        : CompletableFuture.completedFuture(false));
     }
 
     @Override

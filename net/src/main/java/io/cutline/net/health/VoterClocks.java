@@ -206,6 +206,13 @@ final class VoterClocks {
                         || (passesSilent && witness.isSilentAt(nowNanos)));
     }
 
+    boolean isOutOfReach(String node, long nowNanos) {
+        Witness witness = witness(node);
+        return witness.isDead
+                || witness.isSilentAt(nowNanos)
+                || witness.lagNanos > OtherClocks.CATCH_UP_PATIENCE.toNanos();
+    }
+
     /** Those that have answered nothing since that time. The likeliest to answer come first. */
     List<String> silentSince(long nanos, List<String> nodes) {
         Map<String, Long> heard = new HashMap<>();

@@ -2,10 +2,13 @@ package io.cutline.net.health;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutline.core.data.Mapping;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Transport;
 import io.cutline.metadata.ClusterState;
 import io.cutline.metadata.GroupInfo;
+import io.cutline.metadata.IndexInfo;
+import io.cutline.metadata.IndexSettings;
 import io.cutline.metadata.NodeInfo;
 import io.cutline.metadata.OtherClocks;
 import io.cutline.net.transport.ClockReading;
@@ -561,5 +564,76 @@ class SecondClockTest {
         }
 
         assertThat(lostBeforeAWrite(before, PATIENCE)).isZero();
+    }
+
+    private static List<IndexInfo> indexOn(String... members) {
+        GroupInfo group = new GroupInfo(new UUID(0, 1), 0, 1, List.of(members), List.of(members));
+        return List.of(
+                new IndexInfo("i", new UUID(0, 2), 0, true, new IndexSettings(1, 2, 1), Mapping.EMPTY, List.of(group)));
+    }
+
+    /** Nodes a to c share a host and are the voters. The index is on a and on two of the others. */
+    private List<IndexInfo> growBesideSuspendedVoters(int millisAway) {
+        List<String> others = growAroundAHost(7, 3);
+        voters.clear();
+        voters.addAll(List.of("a", "b", "c"));
+        others.forEach(far -> sim.network().slowDown("a", far, Duration.ofMillis(millisAway)));
+        return indexOn("a", "d", "e");
+    }
+
+    /** The loss is shown by a replica that is asked for it, or by another node while the query runs. */
+    @ParameterizedTest
+    @CsvSource({"30, false", "700, false", "30, true"})
+    void votersThatStoodStillDoNotVouchForTheAgeOfACut(int millisAway, boolean isShownByAnother) {
+        List<IndexInfo> read = growBesideSuspendedVoters(millisAway);
+        Stream.of("d", "e", "f", "g").forEach(far -> node(far).clock().jump(STOP));
+
+        OtherClocks.Check check = clock.check(read);
+        if (isShownByAnother) {
+            call("b", "c");
+            call("f");
+            call("b", "c");
+        }
+        CompletableFuture<Boolean> outcome = check.outcome(PATIENCE);
+        sim.run(PATIENCE);
+        assertThat(outcome).isCompletedWithValue(false);
+
+        outcome = clock.check(read).outcome(PATIENCE);
+        sim.run(PATIENCE);
+        assertThat(outcome).isCompletedWithValue(true);
+    }
+
+    @Test
+    void oneSilentReplicaHoldsUpNoQueryAndMostOfThemOnlyOnce() {
+        List<IndexInfo> read = growBesideSuspendedVoters(1);
+        for (String silent : List.of("d", "e")) {
+            node(silent).pause();
+            CompletableFuture<Boolean> outcome = clock.check(read).outcome(PATIENCE);
+            sim.run(MOMENT);
+            assertThat(outcome).isCompletedWithValue(true);
+            node(silent).resume();
+            sim.run(MOMENT);
+        }
+        Stream.of("d", "e").forEach(silent -> node(silent).pause());
+        for (Duration wait : List.of(PATIENCE, MOMENT)) {
+            CompletableFuture<Boolean> outcome = clock.check(read).outcome(PATIENCE);
+            sim.run(wait);
+            assertThat(outcome).isCompletedWithValue(true);
+        }
+    }
+
+    @Test
+    void aLongQueryEndsBesideANodeWhoseClockRunsFast() {
+        List<IndexInfo> read = growBesideSuspendedVoters(1);
+        node("f").clock().runAt(3);
+        int attempts = 0;
+        for (boolean wasRight = false; !wasRight && attempts < 10; attempts++) {
+            OtherClocks.Check check = clock.check(read);
+            sim.run(Duration.ofSeconds(2));
+            CompletableFuture<Boolean> outcome = check.outcome(PATIENCE);
+            sim.run(MOMENT);
+            wasRight = outcome.join();
+        }
+        assertThat(attempts).isLessThan(3);
     }
 }

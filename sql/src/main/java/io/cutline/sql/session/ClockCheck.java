@@ -2,8 +2,10 @@ package io.cutline.sql.session;
 
 import io.cutline.core.CutlineException;
 import io.cutline.cut.Cuts;
+import io.cutline.metadata.IndexInfo;
 import io.cutline.metadata.OtherClocks;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** Has a second clock vouch for the one by which a query takes its cut and its lease. Begun before those, it runs beside the query. */
@@ -11,15 +13,17 @@ final class ClockCheck {
     private static final Duration PATIENCE = Duration.ofSeconds(4);
 
     private final Cuts cuts;
+    private final List<IndexInfo> read;
     private final CancellationToken watch;
     private OtherClocks.Check check;
     private boolean vouched;
 
-    ClockCheck(Cuts cuts, boolean takesCut, CancellationToken watch) {
+    ClockCheck(Cuts cuts, boolean takesCut, List<IndexInfo> read, CancellationToken watch) {
         this.cuts = cuts;
+        this.read = read;
         this.watch = watch;
         vouched = !takesCut;
-        check = vouched ? OtherClocks.Check.NONE : cuts.checkClock();
+        check = vouched ? OtherClocks.Check.NONE : cuts.checkClock(read);
     }
 
     /**
@@ -32,7 +36,7 @@ final class ClockCheck {
             vouched = watch.await(check.outcome(PATIENCE));
             watch.onCancel(onCancel);
             if (!vouched) {
-                check = cuts.checkClock();
+                check = cuts.checkClock(read);
             }
         }
         return vouched;

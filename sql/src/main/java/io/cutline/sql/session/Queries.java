@@ -116,7 +116,7 @@ final class Queries implements QueryResult.Owner {
         }
         Optional<String> cutKey =
                 all.stream().flatMap(query -> query.cutKey().stream()).findFirst();
-        ClockCheck clock = new ClockCheck(host.cuts(), !indices.isEmpty(), watch);
+        ClockCheck clock = new ClockCheck(host.cuts(), !indices.isEmpty(), List.copyOf(indices.values()), watch);
         try (Snapshot snapshot = transaction.snapshot(List.copyOf(indices.values()), leastVersion, cutKey, watch)) {
             return all.stream().allMatch(query -> fit(query, snapshot, watch).isPresent()) && clock.wasRight(_ -> {});
         }
@@ -136,8 +136,11 @@ final class Queries implements QueryResult.Owner {
         query.refresh(transaction.number(), settings.zone(), watch);
         Runnable release = charge(query.extraBytes());
         watch.onClose(_ -> release.run());
-        ClockCheck clock =
-                new ClockCheck(host.cuts(), query.planned().compiled().needsLease(), watch);
+        ClockCheck clock = new ClockCheck(
+                host.cuts(),
+                query.planned().compiled().needsLease(),
+                placedNow(query.planned().compiled().indices()),
+                watch);
         Snapshot snapshot = transaction.isYetToHoldCut()
                 ? vouchedSnapshot(query, cutKey, clock, watch)
                 : snapshot(query, cutKey, watch);
@@ -301,6 +304,12 @@ final class Queries implements QueryResult.Owner {
             watch.check();
             query.planAgain(watch);
         }
+    }
+
+    /** Replicas may have moved since a plan was made. */
+    private List<IndexInfo> placedNow(List<IndexInfo> planned) {
+        ClusterState state = host.catalog().state();
+        return planned.stream().map(index -> state.current(index).orElse(index)).toList();
     }
 
     /** Gives the query's indices if its plan fits the cut, or can be made to. Otherwise it needs another plan, and then another cut. */

@@ -270,7 +270,9 @@ final class Transaction {
             }
             held = recalled;
         } else {
-            CutLease lease = watch.await(host.cuts().acquire(onwards));
+            CutLease lease = holds
+                    ? leaseToHold(onwards, watch)
+                    : watch.await(host.cuts().acquire(onwards));
             newestCut = lease.cut().id();
             if (!holds) {
                 return new Snapshot(lease, indices, lease::close);
@@ -278,6 +280,30 @@ final class Transaction {
             held = new HeldCut(lease, wanted.leastId(), "the transaction's cut ", host.scheduler());
         }
         return held.read(wanted);
+    }
+
+    /** Passes over a cut that may be from either side of a change to some index's names. That index could be read by neither meaning. */
+    private CutLease leaseToHold(Cuts.Wanted wanted, CancellationToken watch) {
+        CutLease lease = watch.await(host.cuts().acquire(wanted));
+        OptionalLong straddled;
+        try {
+            straddled = ReadView.at(lease.cut(), host.catalog(), watch::await).straddledVersion();
+        } catch (RuntimeException e) {
+            lease.close();
+            throw e;
+        }
+        if (straddled.isEmpty()) {
+            return lease;
+        }
+        lease.close();
+        return leaseToHold(
+                new Cuts.Wanted(
+                        wanted.indices(),
+                        wanted.leastId(),
+                        wanted.latest(),
+                        wanted.maxStaleness(),
+                        straddled.getAsLong()),
+                watch);
     }
 
     private Cuts.Wanted wanted(List<IndexInfo> indices, long leastId, long leastVersion) {

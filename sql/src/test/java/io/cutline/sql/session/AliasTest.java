@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -89,7 +90,7 @@ class AliasTest {
         run(session, "BEGIN ISOLATION LEVEL REPEATABLE READ");
         run(session, "SELECT status FROM orders");
         UUID former = node.state().requireIndex("v1").uuid();
-        UUID later = switchToACopyOf("v1");
+        UUID later = switchToACopyOf("v1", node);
         run(session, query);
         assertThat(node.queries.getLast().indices().get("v1").uuid()).isEqualTo(former);
 
@@ -102,17 +103,33 @@ class AliasTest {
         assertThat(indexRead(session, query)).isEqualTo("v1");
     }
 
-    private UUID switchToACopyOf(String name) {
+    @Test
+    void aTransactionPassesOverACutThatWasTakenDuringASwitch() {
+        FakeNode ahead = new FakeNode();
+        ahead.create("v1", "k long");
+        switchToACopyOf("v1", ahead);
+        node.catalogLags = true;
+        node.assemblerLags = true;
+        IndexInfo holder = ahead.state().requireIndex("v1");
+        assertThat(holder.namedIn()).isGreaterThan(node.state().version());
+        LongStream.range(node.state().version(), holder.namedIn()).forEach(_ -> node.replace(holder));
+        run(session, "BEGIN ISOLATION LEVEL REPEATABLE READ");
+        run(session, "SELECT k FROM v2");
+
+        assertThat(indexRead(session, "SELECT k FROM v1")).isEqualTo("v1");
+    }
+
+    private static UUID switchToACopyOf(String name, FakeNode node) {
         IndexInfo holder = node.state().requireIndex(name);
         var copy = new IndexInfo(name, new UUID(7, 7), 0, true, holder.settings(), holder.mapping(), List.of());
         node.reshape(new ReshapeChange.Begin(copy, new Reshape.Terms(holder.uuid(), 0, 1000), true));
-        node.reshape(new ReshapeChange.Advance(name, turnOf(name), Stage.COPYING, Stage.READY, Progress.NONE));
-        node.reshape(new ReshapeChange.Advance(name, turnOf(name), Stage.READY, Stage.SEALING, Progress.NONE));
-        node.reshape(new ReshapeChange.Switch(name, turnOf(name), Progress.NONE));
+        node.reshape(new ReshapeChange.Advance(name, turnOf(name, node), Stage.COPYING, Stage.READY, Progress.NONE));
+        node.reshape(new ReshapeChange.Advance(name, turnOf(name, node), Stage.READY, Stage.SEALING, Progress.NONE));
+        node.reshape(new ReshapeChange.Switch(name, turnOf(name, node), Progress.NONE));
         return copy.uuid();
     }
 
-    private long turnOf(String name) {
+    private static long turnOf(String name, FakeNode node) {
         return node.state().requireIndex(name).reshape().orElseThrow().turn();
     }
 
