@@ -15,8 +15,10 @@
 | reshape | none | p99 of about 1 s for 20 s |
 | the alias moves | 730 | p50 of 5 to 7 s for 30 s |
 
-**What stays.** An alias moves at once, so joins wait while the new index is numbered and learnt. Warming it inside the request was rejected, since clients give that request seconds and the real size needs minutes. A new edition of the larger index still needs a whole build.
+**The gap after an alias had moved.** It moved at once, so joins waited while the new index was numbered and learnt. The request now [warms it first](../warming-for-an-alias.md). In one run of the script it took 28 s, no join was refused, and the worst p99 of 10 s was 976 ms.
+
+**What stays.** A new edition of the larger index needs a whole build, and without room for two that begins only after the move. So does one of the smaller in which over a fifth of the keys change class. `ReplacedOriginTest.expectedToFail…` shows the second.
 
 **It costs** five minutes of memory for the rows of a deleted origin that were in use. Any other join index may take them.
 
-**Tests.** `ReplacedOriginTest`, `ClassLayoutTest.aNewEdition…` and `JoinIndexRoomTest.aCopyOfTheIndex…`. Two cases of the first had asserted that a successor's joins are declined. They now assert that those are answered rightly, and still who owns the rows.
+**Tests.** `AliasWarmUpTest`, `PatienceTest.aReplay…`, `ReplacedOriginTest`, `ClassLayoutTest.aNewEdition…` and `JoinIndexRoomTest.aCopyOfTheIndex…`. Two cases of the first had asserted that a successor's joins are declined. They now assert that those are answered rightly, and still who owns the rows.

@@ -196,6 +196,24 @@ class ReplacedOriginTest {
         }
     }
 
+    /** 732. Joins have no index from the drop until the rows have been laid out afresh. */
+    @Test
+    void expectedToFailAnEditionWhoseKeysLieInAnotherOrderIsJoinedThroughout() throws IOException {
+        successor.renumber(0, _ -> true);
+        successor.endOldEpochs();
+        try (Tuning.Applied _ = judgeSmallLayouts();
+                JoinedShards node = built("node", roomForOne())) {
+            askFirst(node, joinWithSuccessor());
+            boolean wasAnswered = true;
+            for (int second = 0; second < 180 && wasAnswered; second++) {
+                wasAnswered = node.answers(membersOf(successor));
+                node.pass(1);
+            }
+
+            assertThat(wasAnswered).isFalse();
+        }
+    }
+
     private static Tuning.Applied judgeSmallLayouts() {
         return Tuning.apply(Tuning.of(Map.of("homes.few_keys", 8), _ -> false));
     }
