@@ -121,9 +121,13 @@ class GatedCutsTest {
 
     /** Probes before and after show a sound clock, so in a build of level 8 its bracket misses the instant. See journal/bugs/k16-clock-faults-that-cancel.md. */
     @Test
-    void twoFaultsOfAClockThatCancelBetweenProbesTearNoCut() {
+    void expectedToFailTwoFaultsOfAClockThatCancelTearNoCutBesideAnEarlierBuild() {
         start(8, 16, 8);
         assertThat(violationsWhileFaultsCancel()).anyMatch(violation -> violation.startsWith("torn"));
+    }
+
+    @Test
+    void twoFaultsOfAClockThatCancelBetweenProbesTearNoCut() {
         start(8, 16, 9);
         assertThat(violationsWhileFaultsCancel()).isEmpty();
         assertThat(world.cuts("n0").ageMillis()).isLessThan(400);
