@@ -6,15 +6,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ref.Reference;
 import java.lang.ref.WeakReference;
-import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.IntPredicate;
-import java.util.stream.Stream;
-import org.apache.lucene.index.SortedDocValues;
-import org.apache.lucene.util.IOConsumer;
 import org.apache.lucene.util.IOSupplier;
 
 /** The codes and postings of one field in one memtable or segment. Any thread may ask, and the first to ask builds. */
@@ -24,19 +19,16 @@ public final class CachedColumn {
 
     private static final int WORKING_BYTES_PER_ROW = 32;
 
-    private static final int BYTES_TO_BUILD_CODES = 14;
-    private static final int BYTES_TO_BUILD_HASHES = 8;
-
+    static final int BYTES_TO_BUILD_CODES = 14;
     // Guesses at what is kept.
     private static final int BYTES_PER_CODE = 4;
     private static final int BYTES_PER_POSTING = 5;
-
-    private static final int MOST_TOTALS = 8;
 
     private static final int STEPS_PER_BLOCK = 16 * Codes.BLOCK_ROWS;
 
     final ColumnUse use;
 
+    private final SideArrays side;
     private final ColumnCache cache;
     private final SharedField field;
     private final ColumnSource source;
@@ -45,9 +37,6 @@ public final class CachedColumn {
 
     private volatile Codes codes;
     private volatile Postings postings;
-    private volatile KeywordHashes hashes;
-    private volatile Spellings spellings;
-
     /** What was last built on the heap for a large segment. A scan has no pin between two pages, and takes this back if it still lives. */
     private Reference<Codes> builtCodes = new WeakReference<>(null);
 
@@ -58,14 +47,6 @@ public final class CachedColumn {
     private volatile boolean wasLost;
 
     private volatile boolean lostPostings;
-
-    /** The numbers of ids that are a prefix and a number. */
-    private volatile Codes serials;
-
-    /** Zeros, and NULL where the keyword is. */
-    private volatile Codes presence;
-
-    private volatile List<StretchTotals> totals = List.of();
 
     /** Null unless reads of scattered rows have paid for a build. It takes a second or more, which no scan should wait for. */
     private volatile Runnable paidBuild;
@@ -91,6 +72,11 @@ public final class CachedColumn {
         this.field = field;
         this.source = source;
         use = new ColumnUse(cache);
+        side = new SideArrays(this, cache, source);
+    }
+
+    public SideArrays side() {
+        return side;
     }
 
     /** Codes for at least the first {@code rows} rows, or null if this text has none. */
@@ -144,7 +130,7 @@ public final class CachedColumn {
         return !isCostly;
     }
 
-    private boolean hasRoomForSpareCodes() {
+    boolean hasRoomForSpareCodes() {
         return !cache.isShort() && (!wasLost || cache.resident.hasSpareRoom((long) BYTES_PER_CODE * source.rows()));
     }
 
@@ -185,101 +171,19 @@ public final class CachedColumn {
         return codesUnneeded(rows);
     }
 
-    /** As {@link #codes}, for a scan that asks only which rows are NULL. Many keywords then need no dictionary, and no second to fill it. */
-    public Codes nulls(int rows) {
-        use.noteNeed();
-        Codes known = presence;
-        if (known != null) {
-            return known;
-        }
-        if (PartColumns.isLarge(source)
-                && field.dictionary() != null
-                && !field.column().fullText()
-                && source.hasManyKeywords(field.column())
-                && peek(rows, field.dictionary()) == null) {
-            known = build(Integer.BYTES, this::buildPresence);
-            cache.trim();
-        }
-        return known != null ? known : codes(rows);
+    /** Leaves a build to the background. */
+    void buildLater(Runnable build) {
+        paidBuild = build;
     }
 
-    /**
-     * For a segment. Empty if it has as many other kinds as it may, which then stay until the column leaves the cache.
-     *
-     * @param width as for a new one
-     */
-    public Optional<StretchTotals> totals(StretchTotals.Kind kind, int width) {
-        use.noteNeed();
-        Optional<StretchTotals> known = findTotals(kind);
-        if (known.isEmpty() && totals.size() < MOST_TOTALS) {
-            CpuScheduler.lock(building);
-            try {
-                keep(() -> addTotals(kind, width));
-            } finally {
-                building.unlock();
-            }
-            cache.trim();
-            return findTotals(kind);
+    /** As {@link #keep}, once no build is under way. */
+    void keepBetweenBuilds(Runnable assignment) {
+        CpuScheduler.lock(building);
+        try {
+            keep(assignment);
+        } finally {
+            building.unlock();
         }
-        return known;
-    }
-
-    private Optional<StretchTotals> findTotals(StretchTotals.Kind kind) {
-        return totals.stream().filter(each -> each.kind().equals(kind)).findAny();
-    }
-
-    private void addTotals(StretchTotals.Kind kind, int width) {
-        if (findTotals(kind).isEmpty() && totals.size() < MOST_TOTALS) {
-            totals = Stream.concat(totals.stream(), Stream.of(new StretchTotals(kind, source.rows(), width)))
-                    .toList();
-        }
-    }
-
-    private Codes buildPresence() throws IOException {
-        Optional<SortedDocValues> values = source.keywords(field.column());
-        if (presence != null || values.isEmpty()) {
-            return presence;
-        }
-        Codes.Builder builder = new Codes.Builder(source.rows(), null);
-        long[] zeros = new long[Codes.BLOCK_ROWS];
-        for (int first = 0; first < source.rows(); first += zeros.length) {
-            int count = Math.min(zeros.length, source.rows() - first);
-            long nulls = 0;
-            for (int i = 0; i < count; i++) {
-                nulls |= values.get().advanceExact(first + i) ? 0 : 1L << i;
-            }
-            builder.addAll(zeros, nulls, count);
-        }
-        Codes packed = builder.pack();
-        keep(() -> presence = packed);
-        return packed;
-    }
-
-    /**
-     * For a segment's ids. Null until reading them one by one has cost what it does to keep their numbers.
-     *
-     * @param reads of the file, that it will take to do without
-     * @param load appends the number of every row
-     */
-    public Codes serials(int reads, IOConsumer<Codes.Builder> load) {
-        Codes known = serials;
-        if (known != null) {
-            use.noteUse();
-        } else if (isLarge() && !cache.isAside() && use.hasPaid(reads, source.rows()) && hasRoomForSpareCodes()) {
-            paidBuild = () -> {
-                build(BYTES_TO_BUILD_CODES, () -> buildSerials(load));
-                cache.trim();
-            };
-        }
-        return known;
-    }
-
-    private Codes buildSerials(IOConsumer<Codes.Builder> load) throws IOException {
-        Codes.Builder builder = new Codes.Builder(source.rows(), null);
-        load.accept(builder);
-        Codes packed = builder.pack();
-        keep(() -> serials = packed);
-        return packed;
     }
 
     boolean hasPaidBuild() {
@@ -348,39 +252,6 @@ public final class CachedColumn {
         return cache.isAside() && source.isSealed();
     }
 
-    /** For text without codes. Empty unless its field's dictionary has outgrown the {@linkplain ColumnCache#aside second cache}. */
-    public Optional<KeywordHashes> hashes() {
-        KeywordHashes known = hashes;
-        if (known == null && field.isHashed()) {
-            known = build(BYTES_TO_BUILD_HASHES, this::buildHashes);
-            cache.trim();
-        }
-        return Optional.ofNullable(known);
-    }
-
-    /** As {@link RowValues#readText}, where it has no codes but the source has its {@linkplain ColumnSource#keywords keywords}. */
-    public int readKeywords(
-            SortedDocValues values, int[] rows, int count, Object[] into, int offset, IntPredicate admits)
-            throws IOException {
-        use.noteNeed();
-        Spellings known = spellings;
-        long before = known == null ? 0 : known.bytes();
-        Spellings used = known != null ? known : new Spellings(values.getValueCount(), cache.lendableBytes());
-        int read = used.read(values, rows, count, into, offset, admits);
-        if (used.bytes() > before) {
-            keep(() -> spellings = used);
-            cache.trim();
-        }
-        return read;
-    }
-
-    /** They serve one pass over the rows, and are not worth their room until the next. */
-    void shedSpellings() {
-        if (spellings != null) {
-            keep(() -> spellings = null);
-        }
-    }
-
     /** A scan that has just read it is likely to be back for its next page. */
     boolean isInUse() {
         return use.usedAtTick() >= cache.tick() - 1;
@@ -405,7 +276,7 @@ public final class CachedColumn {
         if (!cache.isAside()) {
             return isMidScan() ? -1 : (cache.tick() - use.usedAtTick()) / ColumnCache.TICKS_BETWEEN_SWEEPS;
         }
-        return isInUse() ? -1 : 2 * (cache.tick() - field.askedAtTick()) + (hashes != null ? 0 : 1);
+        return isInUse() ? -1 : 2 * (cache.tick() - field.askedAtTick()) + (side.hasHashes() ? 0 : 1);
     }
 
     /** The codes that it has now, if they cover so many rows and are from this dictionary. Otherwise null. It is no use of the cache. */
@@ -483,7 +354,7 @@ public final class CachedColumn {
         }
     }
 
-    private <T> T build(int bytesPerRow, IOSupplier<T> arrays) {
+    <T> T build(int bytesPerRow, IOSupplier<T> arrays) {
         if (!isLarge()) {
             return buildNow(0, arrays);
         }
@@ -582,18 +453,7 @@ public final class CachedColumn {
         return null;
     }
 
-    private KeywordHashes buildHashes() throws IOException {
-        KeywordHashes known = hashes;
-        Optional<SortedDocValues> values = source.keywords(field.column());
-        if (known != null || values.isEmpty()) {
-            return known;
-        }
-        var built = new KeywordHashes(values.get(), source.rows());
-        keep(() -> hashes = built);
-        return built;
-    }
-
-    private synchronized void keep(Runnable assignment) {
+    synchronized void keep(Runnable assignment) {
         assignment.run();
         charge();
     }
@@ -671,10 +531,7 @@ public final class CachedColumn {
         isOffHeap = false;
         offHeapBytes = 0;
         codes = null;
-        hashes = null;
-        serials = null;
-        presence = null;
-        totals = List.of();
+        side.clear();
         postings = null;
         codesBuilder = null;
         postingsBuilder = null;
@@ -690,14 +547,7 @@ public final class CachedColumn {
 
     private void charge() {
         long ofCodes = codes == null ? 0 : codes.bytes() + (postings == null ? 0 : postings.bytes());
-        long bytes = released
-                ? 0
-                : ofCodes
-                        + (hashes == null ? 0 : hashes.bytes())
-                        + (spellings == null ? 0 : spellings.bytes())
-                        + totals.stream().mapToLong(StretchTotals::bytes).sum()
-                        + (presence == null ? 0 : presence.bytes())
-                        + (serials == null ? 0 : serials.bytes());
+        long bytes = released ? 0 : ofCodes + side.bytes();
         cache.resident.recharge(this, chargedBytes, bytes);
         chargedBytes = bytes;
     }

@@ -158,7 +158,7 @@ final class ResidentColumns {
         if (cache.isAside()) {
             shrinkTo(goalBytes, column -> {
                 if (column.isInUse()) {
-                    column.shedSpellings();
+                    column.side().shedSpellings();
                 } else {
                     column.evict();
                 }
@@ -233,7 +233,9 @@ final class ResidentColumns {
 
     /** Frees what does a small cache least good for its size. */
     private void spareColumns(long allowance) {
-        stream().filter(column -> !column.isInUse()).forEach(CachedColumn::shedSpellings);
+        stream()
+                .filter(column -> !column.isInUse())
+                .forEach(column -> column.side().shedSpellings());
         if (cache.bytes() > allowance && cache.dictionaryBytes() > allowance / KEPT_SHARE) {
             cache.hashLargestDictionary();
         }

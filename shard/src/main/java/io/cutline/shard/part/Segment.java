@@ -265,6 +265,7 @@ public final class Segment extends Part {
                 ? null
                 : columns()
                         .get(field)
+                        .side()
                         .serials(Math.min(count, (picked[count - 1] - picked[0]) / IDS_PER_READ), this::loadSerials);
         if (cached == null) {
             return ids::idOf;

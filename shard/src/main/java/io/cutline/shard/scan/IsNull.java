@@ -9,7 +9,7 @@ import io.cutline.shard.column.SharedField;
 public record IsNull(SharedField field, boolean wanted) implements CodeCondition {
     @Override
     public RowTest bind(Slice slice, MemoryAccount memory, long[] scratch) {
-        Codes codes = slice.part().columns().get(field).nulls(slice.to());
+        Codes codes = slice.part().columns().get(field).side().nulls(slice.to());
         if (codes == null) {
             return RowTest.onText(slice, field, memory, value -> (value == null) == wanted);
         }

@@ -62,7 +62,7 @@ public record Slice(Part part, int from, int to, long seqNo) implements RowValue
         try {
             Optional<SortedDocValues> keywords = field.isHashed() ? part.keywords(field.column()) : Optional.empty();
             return keywords.isPresent()
-                    ? part.columns().get(field).readKeywords(keywords.get(), rows, count, into, offset, admits)
+                    ? part.columns().get(field).side().readKeywords(keywords.get(), rows, count, into, offset, admits)
                     : part.readText(field.column(), rows, count, into, offset, admits);
         } catch (IOException e) {
             throw new UncheckedIOException(e);

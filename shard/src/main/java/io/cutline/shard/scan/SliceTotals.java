@@ -148,7 +148,7 @@ final class SliceTotals {
                 rows.length);
         return Stream.concat(summedFields.stream(), groupBy.stream())
                 .findFirst()
-                .flatMap(field -> slice.part().columns().get(field).totals(kind, width));
+                .flatMap(field -> slice.part().columns().get(field).side().totals(kind, width));
     }
 
     /** Rows beyond the slice are in the stored totals too, and fail. */

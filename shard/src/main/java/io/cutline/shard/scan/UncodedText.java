@@ -47,7 +47,7 @@ final class UncodedText implements RowTest {
 
     /** The same test, which reads only the rows whose {@link String#hashCode} passes, if the slice has those. NULL must not pass it. */
     RowTest afterHashes(Supplier<IntPredicate> mayPass) {
-        KeywordHashes hashes = slice.part().columns().get(field).hashes().orElse(null);
+        KeywordHashes hashes = slice.part().columns().get(field).side().hashes().orElse(null);
         if (hashes == null) {
             return this;
         }

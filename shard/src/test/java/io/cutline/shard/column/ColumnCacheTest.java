@@ -92,7 +92,7 @@ class ColumnCacheTest {
                 var source = new Keywords(rows, reader);
                 var column = new CachedColumn(cache, cache.field(new UUID(1, 1), new Column("key", Type.TEXT)), source);
                 long before = cache.bytes();
-                Codes nulls = column.nulls(rows);
+                Codes nulls = column.side().nulls(rows);
                 assertThat(IntStream.range(0, rows).filter(row -> nulls.isNull(row) != (row % 7 == 0)))
                         .isEmpty();
                 assertThat(cache.bytes()).isGreaterThan(before);
