@@ -194,8 +194,7 @@ public final class Admission {
                         maxWait.isZero()
                                 ? () -> {}
                                 : clock.schedule(
-                                        maxWait,
-                                        () -> expire(ticket, lane, maxWait).run()));
+                                        maxWait, () -> expire(ticket, maxWait).run()));
                 keepTicking();
                 return ticket;
             }
@@ -209,9 +208,25 @@ public final class Admission {
         Optional<Cost> known = Optional.ofNullable(costs.getIfPresent(shape));
         Ticket ticket = new Ticket(this, door.team, shape, known.orElse(UNKNOWN).cpuNanos(), now());
         ticket.outlastingNanos = known.orElse(UNKNOWN).outlastingNanos();
-        ticket.isLong = known.map(Admission::isLong)
-                .orElse(!door.longLane.hasRoom() && door.longLane.running.size() >= MANY_LONG_QUERIES);
+        ticket.isLong = isLongAt(door, shape);
         return ticket;
+    }
+
+    private boolean isLongAt(TeamDoor door, int shape) {
+        return overruns(door, shape)
+                || Optional.ofNullable(costs.getIfPresent(shape))
+                        .map(Admission::isLong)
+                        .orElse(!door.longLane.hasRoom() && door.longLane.running.size() >= MANY_LONG_QUERIES);
+    }
+
+    /**
+     * Whether more of this shape would only get around the long lane's window. Its mean cost may be that of light look-alikes, and the
+     * short window would not stop them, since tasks that have sunk to a heavy level report no light delay.
+     */
+    private boolean overruns(TeamDoor door, int shape) {
+        return door.isOverrun()
+                && !usualLoad.explainsDelay(now())
+                && doors.stream().flatMap(TeamDoor::moved).anyMatch(ticket -> ticket.shape == shape);
     }
 
     private static boolean isLong(Cost cost) {
@@ -298,19 +313,19 @@ public final class Admission {
     }
 
     /** The query begins now or is refused, and either is final. Gives what tells it so, to be run without the lock. */
-    private synchronized Runnable expire(Ticket ticket, Lane lane, Duration maxWait) {
+    private synchronized Runnable expire(Ticket ticket, Duration maxWait) {
         if (!(ticket.state instanceof State.Waiting waiting)) {
             return () -> {};
         }
         if (waitsOutAFault(ticket, maxWait)) {
-            ticket.state = new State.Waiting(
-                    waiting.queue(), clock.schedule(UsualLoad.GRACE, () -> markOverdue(ticket, lane)));
+            ticket.state =
+                    new State.Waiting(waiting.queue(), clock.schedule(UsualLoad.GRACE, () -> markOverdue(ticket)));
             return () -> ticket.admitted.complete(null);
         }
         boolean excused = beginsCold(ticket, maxWait);
         leave(ticket, new State.Closed());
         if (excused) {
-            run(ticket, lane);
+            run(ticket, laneOf(ticket));
             return ticket::letRun;
         }
         waiting.queue().noteExpiry(now());
@@ -318,20 +333,24 @@ public final class Admission {
         return () -> ticket.admitted.completeExceptionally(refusal("did not begin", maxWait));
     }
 
-    private void markOverdue(Ticket ticket, Lane lane) {
+    private void markOverdue(Ticket ticket) {
         synchronized (this) {
             ticket.overdue = true;
             if (ticket.state instanceof State.Waiting) {
-                usualLoad.noteOverrun(lane.overrun());
+                usualLoad.noteOverrun(laneOf(ticket).overrun());
             }
         }
         admitWaiting();
     }
 
+    private Lane laneOf(Ticket ticket) {
+        return doorOf(ticket.team()).laneFor(ticket);
+    }
+
     synchronized void resume(Ticket ticket) {
         if (ticket.state instanceof State.Idle) {
             ticket.isLong |= ticket.ranNanos > LONG_NANOS;
-            run(ticket, doorOf(ticket.team()).laneFor(ticket));
+            run(ticket, laneOf(ticket));
         }
     }
 
@@ -400,7 +419,8 @@ public final class Admission {
             }
             for (TeamDoor door : doors) {
                 if (door.waiting() > 0) {
-                    door.lanes.forEach(lane -> admit(lane, lane::poll, admitted));
+                    admit(door.shortLane, () -> pollShort(door), admitted);
+                    admit(door.longLane, door.longLane::poll, admitted);
                     admit(door.longLane, () -> door.longLane.pollBorrower(now()), admitted);
                 }
             }
@@ -409,6 +429,20 @@ public final class Admission {
             }
         }
         admitted.forEach(Ticket::letRun);
+    }
+
+    /** One whose shape has turned out long while it waited goes on waiting in the lane for those. */
+    private Optional<Ticket> pollShort(TeamDoor door) {
+        Optional<Ticket> next = door.shortLane.poll();
+        while (next.isPresent() && !next.get().admitted.isDone() && overruns(door, next.get().shape)) {
+            Ticket ticket = next.get();
+            Lane.Queue queue = door.longLane.queueFor(ticket);
+            queue.add(ticket);
+            ticket.isLong = true;
+            ticket.state = new State.Waiting(queue, ((State.Waiting) ticket.state).deadline());
+            next = door.shortLane.poll();
+        }
+        return next;
     }
 
     private void admit(Lane lane, Supplier<Optional<Ticket>> poll, List<Ticket> admitted) {
@@ -434,9 +468,11 @@ public final class Admission {
                     waitingForMemory() > 0 && (bigLane.has(door.team) || taskLane.has(door.team)),
                     nowNanos,
                     nowNanos - adjustedNanos);
-            if (door.isInOutage(nowNanos)) {
-                coldStart.begin(running(), nowNanos);
-            }
+        }
+        // A team whose tasks seldom get a core hears of no queue either.
+        if (doors.stream().allMatch(door -> door.longLane.window.isCalm())
+                && doors.stream().anyMatch(door -> door.isInOutage(nowNanos))) {
+            coldStart.begin(running(), nowNanos);
         }
         adjustedNanos = nowNanos;
     }
@@ -449,8 +485,9 @@ public final class Admission {
                     leave(ticket, new State.Idle());
                 } else if (lane == door.shortLane && ticket.ranNanos + nowNanos - ticket.sinceNanos > LONG_NANOS) {
                     leave(ticket, new State.Idle());
-                    ticket.isLong = true;
                     run(ticket, door.longLane);
+                    ticket.isLong = true;
+                    ticket.wasMoved = true;
                     door.longLane.window.adopt();
                     // Those that follow should not have to wait for its end. It is taken to be half way.
                     costs.asMap()

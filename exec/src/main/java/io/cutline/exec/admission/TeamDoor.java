@@ -4,6 +4,7 @@ import io.cutline.core.cpu.QueueDelay;
 import io.cutline.core.cpu.Team;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * One team's part of {@link Admission}: a {@link Lane} for its short queries and one for its long ones. Their windows follow how long
@@ -27,6 +28,7 @@ final class TeamDoor {
     private static final double BOTTLENECK_NANOS = Duration.ofMillis(40).toNanos();
 
     private static final Duration LONG_CAUTION = Duration.ofSeconds(2);
+    private static final int SEVERAL = 4;
     private static final int LEAST_WINDOW = 8;
     private static final int LEAST_LONG_WINDOW = 4;
 
@@ -65,6 +67,9 @@ final class TeamDoor {
 
     private Sizing sizing;
 
+    /** Its part of {@link #SEVERAL}. */
+    private int several = SEVERAL;
+
     TeamDoor(Team team, Sizing sizing) {
         this.team = team;
         shortLane = new Lane(new Window(sizing.of(8 * sizing.usual()), Duration.ZERO));
@@ -75,9 +80,25 @@ final class TeamDoor {
 
     void resize(Sizing other) {
         sizing = other;
-        shortLane.window.restAt(sizing.of(8 * sizing.usual()));
-        longLane.window.restAt(sizing.of(2 * sizing.usual()));
+        rest(1);
         shortLane.window.setCaution(sizing.sparing ? LONG_CAUTION : Duration.ZERO);
+    }
+
+    /** Teams that are busy together share the resting windows, but each keeps room for a small burst. */
+    private void rest(double part) {
+        shortLane.window.restAt(sizing.of((int) (Math.max(1, 8 * part) * sizing.usual())));
+        longLane.window.restAt(Math.max(sizing.leastLong(), sizing.of((int) (2 * part * sizing.usual()))));
+    }
+
+    /** Whether the long lane is full, with several queries that came in as short, while the workers have queues. */
+    boolean isOverrun() {
+        return !longLane.hasRoom()
+                && !longLane.window.isCalm()
+                && moved().limit(several).count() == several;
+    }
+
+    Stream<Ticket> moved() {
+        return longLane.running.stream().filter(ticket -> ticket.wasMoved);
     }
 
     Lane laneFor(Ticket ticket) {
@@ -105,6 +126,8 @@ final class TeamDoor {
         // A few nodes may hold up every query, and the least windows of all coordinators are far more than they need.
         boolean bottleneck = cluster.bottleneckNanos() > BOTTLENECK_NANOS;
         int leastShort = bottleneck ? 1 : (int) Math.ceil(part * sizing.of(sizing.usual()));
+        rest(part);
+        several = (int) Math.ceil(part * SEVERAL);
         shortLane.adjust(lightLoad(cluster), leastShort, nowNanos, elapsedNanos);
         // A long query may well consist of light tasks. And much of its work may be here, even if this node is the
         // worst.

@@ -54,6 +54,9 @@ public final class Ticket implements AutoCloseable {
     /** Whether it belongs in its team's lane for long queries. */
     boolean isLong;
 
+    /** Whether it has come there from the other lane, while it ran. */
+    boolean wasMoved;
+
     volatile long cpuNanos;
     volatile LongSupplier usedSoFarNanos = () -> 0;
     private volatile long pausedNanos = READING;

@@ -117,7 +117,7 @@ class AdmissionTest {
         tickets.forEach(ticket -> ticket.admitted().thenRun(() -> ticket.setWaitsForPlanner(true)));
         sim.run(Duration.ofSeconds(1));
         assertThat(begun(tickets)).isLessThan(250);
-        assertThat(admission.longWindow()).isOne();
+        assertThat(admission.longWindow()).isEqualTo(4);
     }
 
     @Test

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -111,6 +112,26 @@ class TeamSharesTest {
             double secondCores = load.rate(15, 60, second::equals) * secondMillis / 1000;
             assertThat(firstCores / secondCores).isCloseTo(share, withinPercentage(15));
             assertThat(firstCores + secondCores).isGreaterThan(0.9 * SimulatedLoad.NODES * SimulatedLoad.CORES);
+        });
+    }
+
+    /** Most of its queries are light, and so is the mean of their shape. */
+    @ParameterizedTest
+    @CsvSource({"14, 0.05, 400, 4500", "14, 0.2, 400, 6000", "1, 0.2, 2000, 6000"})
+    void aFloodWhoseQueriesTurnOutLongDoesNotPileUpBehindTheDoor(
+            int teams, double heavyPart, int heavyMillis, int mostMillis) {
+        Seeds.run(1, 5, seed -> {
+            SimulatedLoad load = new SimulatedLoad(seed);
+            List<Kind> flood = IntStream.range(0, teams)
+                    .mapToObj(name -> team("user " + name, 1))
+                    .flatMap(team -> Stream.of(
+                            new Kind(1, (1 - heavyPart) / teams, 30, team),
+                            new Kind(1, heavyPart / teams, heavyMillis, team)))
+                    .toList();
+            load.offer(flood, 3 * capacity(flood), ofSeconds(20));
+            load.sim.run(ofSeconds(90));
+            assertThat(load.rate(5, 20, _ -> true)).isGreaterThan(0.85 * capacity(flood));
+            assertThat(millisAt(0.99, load.outcomes)).isLessThan(mostMillis);
         });
     }
 
