@@ -1,13 +1,8 @@
 package io.cutline.sql.session;
 
-import com.google.common.collect.ImmutableMap;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
-import io.cutline.core.access.Audit;
-import io.cutline.core.access.Caller;
 import io.cutline.core.access.Limit;
-import io.cutline.core.access.Right;
-import io.cutline.core.access.Rights;
 import io.cutline.core.data.ObjectVector;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.value.Zone;
@@ -28,7 +23,6 @@ import io.cutline.sql.parse.Statement;
 import io.cutline.sql.parse.StatementText;
 import io.cutline.sql.parse.Token;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -39,10 +33,8 @@ import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
-/** A session: it sends each statement to where it belongs, and runs the commands itself. */
+/** A session: it prepares each statement, and sends it to {@link Queries} or to {@link Commands}. */
 final class SqlSession implements Session {
-    private static final int MAX_NAMED_STATEMENTS = 10_000;
-
     private static final int MOST_SIDE_BY_SIDE = 8;
 
     private static final Set<String> KEEPING_THEIR_KEY = Set.of("prepare", "begin", "start");
@@ -56,7 +48,8 @@ final class SqlSession implements Session {
     private final Queries queries;
     private final Entrance entrance;
     private final SessionMemory memory;
-    private final Map<String, Prepared> named = new HashMap<>();
+    private final NamedStatements named;
+    private final Commands commands;
 
     /** Whether the statement in hand is one of several in a text. PostgreSQL takes those for a transaction block. */
     private boolean amongSeveral;
@@ -79,6 +72,15 @@ final class SqlSession implements Session {
                 NodeSetting.SESSION_MEMORY.value(),
                 queries::heldBytes,
                 host.kept().shareOf(host.caller()));
+        this.named = new NamedStatements(memory);
+        this.commands = new Commands(
+                host,
+                settings,
+                transaction,
+                queries,
+                accounts,
+                named,
+                (name, query, declared) -> remember(name, prepareQuery(query, declared)));
     }
 
     @Override
@@ -124,7 +126,7 @@ final class SqlSession implements Session {
         List<Token> tokens = statement.tokens();
         return tokens.getFirst().isIn(KEEPING_THEIR_KEY)
                 || (tokens.getFirst().is("execute")
-                        && named.get(tokens.get(1).text()) instanceof PreparedQuery query
+                        && named.find(tokens.get(1).text()).orElse(null) instanceof PreparedQuery query
                         && query.cutKey().isPresent());
     }
 
@@ -404,7 +406,7 @@ final class SqlSession implements Session {
     }
 
     private Result command(PreparedCommand prepared) {
-        Result result = obey(prepared);
+        Result result = commands.obey(prepared, amongSeveral);
         releaseOldSettings();
         return result;
     }
@@ -417,140 +419,14 @@ final class SqlSession implements Session {
         memory.shrinkSettingsTo(transaction.settingBytes());
     }
 
-    private Result obey(PreparedCommand prepared) {
-        boolean recovers =
-                prepared.command() instanceof Statement.End || prepared.command() instanceof Statement.RollbackTo;
-        if (!recovers && !prepared.isEmpty()) {
-            transaction.requireNotFailed();
-        }
-        return switch (prepared.command()) {
-            case Statement.Empty _ -> TextResult.done("");
-            case Statement.Assign assign -> assign("SET", List.of(assign));
-            case Statement.SetModes set -> assign("SET", set.modes());
-            case Statement.Reset(String name)
-            when name != null -> assign("RESET", List.of(new Statement.Assign(name, null, false)));
-            case Statement.Reset _ -> {
-                settings.resetAll();
-                yield TextResult.done("RESET");
-            }
-            case Statement.Show show -> shown(prepared, List.of(List.of(settings.get(show.name()))));
-            case Statement.ShowAll _ -> {
-                Map<String, String> all = settings.bySpelling(_ -> true);
-                yield shown(prepared, List.of(List.copyOf(all.keySet()), List.copyOf(all.values())));
-            }
-            case Statement.Begin begin -> {
-                transaction.begin();
-                prepared.text()
-                        .cutKey()
-                        .ifPresent(key -> transaction.assign(new Statement.Assign(Setting.CUT_KEY.key, key, true)));
-                yield assign(begin.tag(), begin.modes());
-            }
-            case Statement.End end -> TextResult.done(transaction.end(end.commit()) ? "COMMIT" : "ROLLBACK");
-            case Statement.Savepoint(String name) -> {
-                transaction.savepoint(name);
-                yield TextResult.done("SAVEPOINT");
-            }
-            case Statement.Release(String name) -> {
-                transaction.release(name);
-                yield TextResult.done("RELEASE");
-            }
-            case Statement.RollbackTo(String name) -> {
-                transaction.rollBackTo(name);
-                yield TextResult.done("ROLLBACK");
-            }
-            case Statement.Fetch(String cursor, long rows, boolean move) -> new CursorCommand.Fetch(cursor, rows, move);
-            case Statement.Close(String cursor) ->
-                new CursorCommand.Close(cursor, cursor == null ? "CLOSE CURSOR ALL" : "CLOSE CURSOR");
-            case Statement.Prepare prepare -> {
-                remember(prepare.name(), prepareQuery(prepared.text().query(prepare.query()), prepare.types()));
-                yield TextResult.done("PREPARE");
-            }
-            case Statement.ImportCut(String id) -> {
-                try (CancellationToken watch = queries.watch()) {
-                    transaction.importCut(id, watch);
-                }
-                yield TextResult.done("SET");
-            }
-            case Statement.Unlisten _ -> TextResult.done("UNLISTEN");
-            case Statement.Deallocate deallocate -> deallocate(deallocate.name());
-            case Statement.Discard discard -> discard(discard.what());
-            case Statement.Access access -> changeAccess(access);
-            case Statement.CreateView create -> new ViewCommands(host, settings, transaction, queries).create(create);
-            case Statement.DropView drop -> new ViewCommands(host, settings, transaction, queries).drop(drop);
-        };
-    }
-
-    /** It holds at once, and so could not be rolled back. */
-    private Result changeAccess(Statement.Access statement) {
-        Caller caller = host.caller();
-        caller.require(Right.ADMIN, Rights.EVERY_INDEX);
-        if (status() != Status.IDLE || amongSeveral) {
-            throw ErrorCode.ACTIVE_TRANSACTION.error(
-                    statement.tag(),
-                    " cannot run inside a transaction block",
-                    amongSeveral ? ": send it by itself" : "");
-        }
-        settings.requireWritable(statement.tag());
-        String sqlState = "00000";
-        try {
-            accounts.change(caller, statement.changes().apply(accounts));
-            return TextResult.done(statement.tag());
-        } catch (RuntimeException e) {
-            sqlState = CutlineException.of(e).code().sqlState();
-            throw e;
-        } finally {
-            caller.audit().log(Audit.Event.CHANGE, ImmutableMap.of("sql", statement.text(), "sqlstate", sqlState));
-        }
-    }
-
-    private Result assign(String tag, List<Statement.Assign> assignments) {
-        assignments.forEach(transaction::assign);
-        return TextResult.done(tag);
-    }
-
-    private static Result shown(Prepared show, List<List<String>> values) {
-        return TextResult.of("SHOW", show.columns(), values, Optional.empty());
-    }
-
-    private Result deallocate(String name) {
-        if (name == null) {
-            named.keySet().removeIf(other -> !other.isEmpty());
-            memory.release(other -> !other.isEmpty());
-            return TextResult.done("DEALLOCATE ALL");
-        }
-        recall(name);
-        forget(name);
-        return TextResult.done("DEALLOCATE");
-    }
-
-    private Result discard(String what) {
-        if (what.equals("ALL")) {
-            if (status() != Status.IDLE || amongSeveral) {
-                throw ErrorCode.ACTIVE_TRANSACTION.error("DISCARD ALL cannot run inside a transaction block");
-            }
-            deallocate(null);
-            settings.resetAll();
-            // As in PostgreSQL it commits at once, or a later error of its pipeline would bring the settings back.
-            transaction.endImplicit();
-            return new CursorCommand.Close(null, "DISCARD ALL");
-        }
-        return TextResult.done("DISCARD " + what);
-    }
-
     @Override
     public void remember(String name, Prepared statement) {
-        if (!name.isEmpty() && named.containsKey(name)) {
-            throw aborting(ErrorCode.DUPLICATE_STATEMENT.error("prepared statement \"", name, "\" already exists"));
-        } else if (!name.isEmpty() && named.size() >= MAX_NAMED_STATEMENTS) {
-            throw aborting(
-                    ErrorCode.TOO_LARGE.error("a session can keep at most ", MAX_NAMED_STATEMENTS, " statements"));
-        }
         guarded(() -> {
             if (!amongSeveral) {
                 memory.releaseText();
             }
-            memory.keep(name, statement);
-            return named.put(name, statement);
+            named.remember(name, statement);
+            return statement;
         });
     }
 
@@ -577,11 +453,7 @@ final class SqlSession implements Session {
 
     @Override
     public Prepared recall(String name) {
-        Prepared statement = named.get(name);
-        if (statement == null) {
-            throw aborting(ErrorCode.UNDEFINED_STATEMENT.error("prepared statement \"", name, "\" does not exist"));
-        }
-        return statement;
+        return guarded(() -> named.recall(name));
     }
 
     @Override
@@ -591,8 +463,7 @@ final class SqlSession implements Session {
 
     @Override
     public void forget(String name) {
-        named.remove(name);
-        memory.release(name::equals);
+        named.forget(name);
     }
 
     @Override
@@ -689,12 +560,8 @@ final class SqlSession implements Session {
         try {
             return step.get();
         } catch (RuntimeException e) {
-            throw aborting(CutlineException.of(e));
+            fail();
+            throw CutlineException.of(e);
         }
-    }
-
-    private CutlineException aborting(CutlineException failure) {
-        fail();
-        return failure;
     }
 }
