@@ -16,6 +16,7 @@ import java.util.function.LongSupplier;
  * between two rounds it may wait for its client, which is no load.
  *
  * <p>A round that takes far longer than the others has met a fault. Refusing others would not mend that, so its request counts no more.
+ * Others are slow while what the fault has gathered is worked off, which is no flood for as long as that shrinks.
  */
 public final class ReadWindow {
     private static final double WAIT_NANOS = Duration.ofMillis(700).toNanos();
@@ -41,6 +42,14 @@ public final class ReadWindow {
         /** Those that wait for a round, and have met no fault. */
         final Set<Reads> waiting = new HashSet<>();
 
+        /** The unread documents of all that wait for a round, and how many of those are put down to a fault. */
+        long unread;
+
+        double gathered;
+
+        /** Whether a request has been refused since nothing was gathered. */
+        boolean isFlooded;
+
         int open;
         double usualNanos;
         double uncrowdedNanos;
@@ -54,13 +63,22 @@ public final class ReadWindow {
             return roundNanos > Math.max((double) STUCK_NANOS, STUCK_TIMES_USUAL * usualNanos);
         }
 
+        /** Part of each answer works off what was gathered, and the rest makes room for new requests. In a flood that is half. */
+        void workOff(int documents, boolean meetsAFault) {
+            gathered = meetsAFault && !isFlooded
+                    ? Math.max(gathered, (double) unread)
+                    : Math.max(0, gathered - documents / (isFlooded ? 2.0 : 16.0));
+            isFlooded &= gathered > 0;
+        }
+
         double answeredAt(long now) {
             return answered == 0 ? 0 : answered * Math.exp((double) (answeredNanos - now) / WAIT_NANOS);
         }
 
         /** None unless it falls behind. */
         Backlog backlog(long now) {
-            if (usualNanos <= Math.min((double) LATE_NANOS, 2 * uncrowdedNanos + SLACK_NANOS)) {
+            if (usualNanos <= Math.min((double) LATE_NANOS, 2 * uncrowdedNanos + SLACK_NANOS)
+                    || unread <= gathered + answeredAt(now)) {
                 return Backlog.NONE;
             }
             Backlog own = Backlog.NONE;
@@ -84,6 +102,7 @@ public final class ReadWindow {
         private final Index index;
         private int unread;
         private long roundBeganNanos;
+        private boolean isInRound;
         private boolean hasMetAFault;
 
         private Reads(Index index, int documents) {
@@ -94,6 +113,8 @@ public final class ReadWindow {
         public void beginRound() {
             synchronized (ReadWindow.this) {
                 roundBeganNanos = clock.getAsLong();
+                isInRound = true;
+                index.unread += unread;
                 if (!hasMetAFault) {
                     index.waiting.add(this);
                 }
@@ -104,11 +125,13 @@ public final class ReadWindow {
             synchronized (ReadWindow.this) {
                 long now = clock.getAsLong();
                 long tookNanos = now - roundBeganNanos;
+                boolean meetsAFault = !hasMetAFault && index.isStuck(tookNanos);
+                index.workOff(documents, meetsAFault);
+                leaveRound();
                 unread -= documents;
-                index.waiting.remove(this);
                 index.answered = index.answeredAt(now) + documents;
                 index.answeredNanos = now;
-                if (!hasMetAFault && index.isStuck(tookNanos)) {
+                if (meetsAFault) {
                     // If it is a flood after all, its next round tells.
                     hasMetAFault = true;
                     return;
@@ -122,10 +145,16 @@ public final class ReadWindow {
             }
         }
 
+        private void leaveRound() {
+            index.waiting.remove(this);
+            index.unread -= isInRound ? unread : 0;
+            isInRound = false;
+        }
+
         @Override
         public void close() {
             synchronized (ReadWindow.this) {
-                index.waiting.remove(this);
+                leaveRound();
                 index.open--;
                 open--;
             }
@@ -151,6 +180,7 @@ public final class ReadWindow {
             Backlog all =
                     indices.values().stream().map(each -> each.backlog(now)).reduce(Backlog.NONE, Backlog::plus);
             if (all.requests >= ALWAYS_REQUESTS && all.documents >= ALWAYS_DOCUMENTS) {
+                index.isFlooded = true;
                 throw ErrorCode.OVERLOADED.error(
                         "reads of [", name, "] arrive faster than they can be answered; try again shortly");
             }

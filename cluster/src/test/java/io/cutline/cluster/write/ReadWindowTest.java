@@ -100,6 +100,43 @@ class ReadWindowTest {
         assertThat(refused).isEmpty();
     }
 
+    @ParameterizedTest(name = "an outage of {0} ms at {1} of the capacity, {2} documents each")
+    @CsvSource({
+        "400, 0.3, 200",
+        "400, 0.7, 200",
+        "1000, 0.5, 200",
+        "3000, 0.5, 200",
+        "3000, 0.7, 200",
+        "5000, 0.3, 20",
+        "5000, 0.5, 20",
+        "5000, 0.5, 1000",
+        "10000, 0.3, 200"
+    })
+    void whatAFaultHasGatheredGetsNothingRefusedAfterIt(int millis, double share, int documents) {
+        outageFromNanos = ofSeconds(10).toNanos();
+        outageUntilNanos = outageFromNanos + ofMillis(millis).toNanos();
+        offer(_ -> "orders", documents, share, 40);
+        sim.run(ofSeconds(70));
+
+        assertThat(refused).isEmpty();
+    }
+
+    @Test
+    void aFloodThatFollowsAFaultIsRefusedAllTheSame() {
+        outageFromNanos = ofSeconds(2).toNanos();
+        outageUntilNanos = ofSeconds(5).toNanos();
+        offer(_ -> "orders", 200, 0.5, 5);
+        sim.run(ofSeconds(5));
+        offer(_ -> "orders", 200, 3, 20);
+        sim.run(ofSeconds(10));
+        answers.clear();
+        sim.run(ofSeconds(60));
+
+        assertThat(answers)
+                .isNotEmpty()
+                .allMatch(one -> one.tookNanos < ofSeconds(4).toNanos());
+    }
+
     @Test
     void requestsWhoseClientsHaveStoppedReadingTakeNoRoom() {
         for (int client = 0; client < 100; client++) {
