@@ -29,3 +29,21 @@
 **Tests.** `WriterSharesTest.aFloodWaitsOnlyUntil…` failed before. `RefusedItemsTest` checks the new answer item by item. The flag has only the scripts.
 
 **The cost.** The flag had been chosen for the first joins after a first load: [a p99 of 1.2 s against 2.8](../warming-up.md#after-a-first-load-the-ahead-of-time-cache). That was not timed again. A reload that is fast enough to be refused no longer yields to queries while it is.
+
+## The first second of a flood
+
+On busy cores the script, and `flood_stalls_on_flushes.py`, still missed their 4 s. Times by the second of sending showed that nearly all the slow bulks had come in the flood's first two.
+
+**The cause.** The window took everything on trust until a write was 250 ms late and 2 MB were under way. That was 112 to 180 bulks, on nodes that saved 25 a second. Bulks that were being parsed, or yielded to queries for up to 2 s, did not count at all.
+
+**The fix.** A `ComingBulk` counts from before it is parsed. Beyond 16 bulks and the window it [waits half a second for room](../one-door.md#bulks), and is refused only if a flood has been found by then.
+
+| one run each, on three cores beside 18 busy loops | p99 before, s | after |
+| --- | --- | --- |
+| fresh nodes, 250 bulks a second | 6.3 | 3.3 |
+| after 12 s of 16 waiting clients, 140 a second | 8.1 | 2.9 |
+| `flood_stalls_on_flushes.py`, on four cores beside a compiler | **4.5** | 2.1 |
+
+**Test.** `WriteFloodTest.theFirstBulksOfAFlood…`. **What failed:** a wait that counted from the bulk's coming was used up by yielding to queries, and 66 of 103 saved bulks were still late in that test.
+
+**The cost.** A burst of more than 16 bulks on a slow node may be sent up to half a second later. If more keep coming, some that used to be saved late get 429.

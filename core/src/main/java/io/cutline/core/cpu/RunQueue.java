@@ -52,6 +52,12 @@ public final class RunQueue<T> {
     /** A team's heavy work goes from worker to worker, and it saves up on each meanwhile. */
     private static final long CROWD_LASTS_NANOS = Duration.ofSeconds(10).toNanos();
 
+    /** Beside a crowd, light work gets up to so many times as much as heavy work. */
+    private static final int LIGHT_TO_HEAVY = 3;
+
+    /** For how long it may have the whole node all the same, in a burst. */
+    private static final long LIGHT_LEAD_NANOS = Duration.ofMillis(500).toNanos();
+
     /** Beyond this many teams, those that have nothing to run are forgotten. */
     private static final int TEAMS_KEPT = 256;
 
@@ -96,6 +102,9 @@ public final class RunQueue<T> {
 
     /** The most {@link TeamQueue#virtualNanos} with which a team has been given a core, and the time of idle cores since. */
     private long virtualNanos;
+
+    /** What light work has had beyond that, while heavy work waited. */
+    private long lightLeadNanos;
 
     private int largestShare = 1;
     private int waiting;
@@ -189,6 +198,7 @@ public final class RunQueue<T> {
         releasedNanos = nowNanos;
         if (claim.level != BACKGROUND) {
             queryNanos += nanos;
+            noteLead(claim, nanos);
             claim.queue.release(claim, nanos, weightOf(claim, nowNanos));
             if (claim.queue.isIdle()) {
                 active.remove(claim.queue);
@@ -196,9 +206,19 @@ public final class RunQueue<T> {
         }
     }
 
+    private void noteLead(Claim<T> claim, long nanos) {
+        boolean heavyWaits = false;
+        for (int i = 0; i < active.size() && !heavyWaits; i++) {
+            heavyWaits = active.get(i).heavyWaiting > 0;
+        }
+        long gainedNanos = claim.level != LIGHT ? -LIGHT_TO_HEAVY * nanos : heavyWaits ? nanos : -nanos;
+        lightLeadNanos = Math.clamp(lightLeadNanos + gainedNanos, 0, 2L * cores * LIGHT_LEAD_NANOS);
+    }
+
     /**
      * A team's share, with two exceptions. Nobody's work serves every team, so it weighs as much as any. And beside several teams that were given no
      * share and run heavy work, light work weighs up to three times as much as all of them, so that a crowd of analysts does not starve it.
+     * That holds for all light work together, or many teams with such work would starve the crowd.
      */
     private int weightOf(Claim<T> claim, long nowNanos) {
         TeamQueue<T> queue = claim.queue;
@@ -217,7 +237,7 @@ public final class RunQueue<T> {
             }
         }
         int others = crowd.size() - (queue.inCrowd ? 1 : 0);
-        return Math.max(share, 3 * others - 2);
+        return lightLeadNanos > cores * LIGHT_LEAD_NANOS ? share : Math.max(share, LIGHT_TO_HEAVY * others - 2);
     }
 
     /** Gives a core to the next thread, if one may run. Call it until it is empty, after each other change. */

@@ -63,6 +63,31 @@ class RunQueueTest {
     }
 
     @Test
+    void manyTeamsWithLightWorkDoNotStarveAnothersHeavyWork() {
+        int teams = 14;
+        RunQueue<Task> oneCore = new RunQueue<>(1, 0);
+        for (int number = 0; number < teams; number++) {
+            Task task = new Task(Priority.HEAVY, Team.Kind.USER.named("user " + number, 1));
+            oneCore.add(task, task, nowNanos);
+        }
+        Team analyst = Team.Kind.USER.named("user 0", 1);
+        int slices = 1400;
+        int heavySlices = 0;
+        for (int slice = 0; slice < slices; slice++) {
+            RunQueue.Claim<Task> claim = oneCore.next(nowNanos).orElseThrow();
+            nowNanos += RunQueue.SLICE_NANOS;
+            oneCore.release(claim, nowNanos);
+            boolean isHeavy = claim.thread().team().equals(analyst);
+            heavySlices += isHeavy ? 1 : 0;
+            Task next = isHeavy
+                    ? claim.thread()
+                    : new Task(Priority.NORMAL, claim.thread().team());
+            oneCore.add(next, next, nowNanos);
+        }
+        assertThat(heavySlices).isGreaterThan(slices / teams / 2);
+    }
+
+    @Test
     void threadsThatReachNoCheckpointStopHoldingUpLightOnes() {
         add(Priority.NORMAL, 0, CORES);
         grant();

@@ -155,7 +155,8 @@ final class UsualLoad {
 
     /** Whether a fault, and no flood, explains why queries are slow. */
     boolean explainsDelay(long nowNanos) {
-        return isWithin(FAULT_LASTS_NANOS, faultNanos, nowNanos) && !(isFlood && isWithin(CALM_NANOS, overdueNanos, nowNanos));
+        return isWithin(FAULT_LASTS_NANOS, faultNanos, nowNanos)
+                && !(isFlood && isWithin(CALM_NANOS, overdueNanos, nowNanos));
     }
 
     /** Takes note that a query's turn has not come in time, and that so many of its lane already run beyond the window. */

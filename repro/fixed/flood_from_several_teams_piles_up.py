@@ -3,6 +3,8 @@
 Three warm nodes get that join at three times the rate that they can answer, for 30 s, under 14 values of `application_name`. In a secured
 cluster those would be 14 users. The p99 of the time to an answer or a refusal must be under 4 s, and that of the answers alone under 8 s.
 
+It needs four cores to itself.
+
     control    the same flood comes from one team
 """
 

@@ -4,6 +4,8 @@ Three nodes get joins with a list of 2,000 keys, over HTTP, at three times the r
 looks up single orders, with a statement whose text is new each time. Every request must be answered or refused within 4 s at p99,
 and the other team's median must stay under 1 s, as `bin/cutline check` has it.
 
+It needs four cores to itself.
+
     control    the same flood comes as simple queries to the SQL port, which are admitted before they are planned
 """
 

@@ -5,7 +5,7 @@ begins with one document of another index, as in the mixed flood of promise_chec
 The p99 of the time to an answer or a refusal must be under 4 s, as `bin/cutline check` has it.
 
     control    the nodes are first left idle until their compilers have finished
-CUTLINE_JAVA_OPTS=-XX:-SkipTier2IfPossible or -XX:-AOTCompileEagerly tries the cause. It needs a trained build.
+CUTLINE_JAVA_OPTS=-XX:-SkipTier2IfPossible or -XX:-AOTCompileEagerly tries the cause. It needs a trained build, and four cores.
 """
 
 import asyncio
