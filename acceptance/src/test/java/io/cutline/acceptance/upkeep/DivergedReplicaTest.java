@@ -52,6 +52,34 @@ class DivergedReplicaTest {
         }
     }
 
+    @Test
+    void aMoveOfAnOnlyReplicaToThatNodeKeepsWhatWasAcknowledged() {
+        try (LocalCluster cluster = LocalCluster.ofNodes(3)
+                .heap("512m")
+                .environment(Map.of("CUTLINE_JAVA_OPTS", PlantedBug.MISREAD_ON_ONE_NODE.javaOption()))
+                .start()) {
+            RestClient rest = cluster.rest(0);
+            rest.put("/_nodes/n1/_drain", "").require();
+            rest.put("/_nodes/n2/_drain", "").require();
+            rest.put("/t", """
+                    {"settings": {"number_of_shards": 1, "number_of_replicas": 0},
+                     "mappings": {"properties": {"n": {"type": "long"}}}}""").require();
+            rest.put("/t/_doc/misread", "{\"n\": 777}").require();
+
+            rest.delete("/_nodes/n1/_drain").require();
+            rest.put("/_nodes/n0/_drain", "").require();
+
+            await().atMost(PATIENCE)
+                    .until(() -> rest.get("/_cat/shards/t?h=state,node")
+                            .body()
+                            .strip()
+                            .matches("STARTED +n1"));
+            cluster.awaitGreen();
+            assertThat(rest.post("/_sql", SUM).require().at("/rows/0/0").asLong())
+                    .isEqualTo(777);
+        }
+    }
+
     private static boolean isMarked(LocalCluster cluster) {
         return Stream.of("groups", "forgotten")
                 .flatMap(place -> Stream.ofNullable(

@@ -4,6 +4,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.cutline.cluster.data.Digests;
 import io.cutline.cluster.data.LogLineage;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 
@@ -21,6 +22,19 @@ sealed interface DigestVerdict {
 
     /** Too few have a digest after any of the same entries. */
     record Unknown() implements DigestVerdict {}
+
+    /** Whether more of the others differ from it than agree with it, each after the last entry that both have a digest of. */
+    static boolean isContradicted(Digests own, Collection<Digests> others) {
+        int balance = 0;
+        for (Digests other : others) {
+            balance += own.samples().stream()
+                    .flatMap(sample -> other.after(sample.entry()).map(sample::equals).stream())
+                    .findFirst()
+                    .map(agrees -> agrees ? 1 : -1)
+                    .orElse(0);
+        }
+        return balance < 0;
+    }
 
     /** @param ofVoters by node, those that have answered. They include {@code own} if its replica votes */
     static DigestVerdict of(Digests own, Map<String, Digests> ofVoters, List<String> voters) {

@@ -127,9 +127,14 @@ final class Reconfigurer {
                 < newcomers.size()) {
             return;
         }
+        boolean agree = orders.await(ArrivalCheck.passes(group, replica, context), group);
         // A target that this node still shows may have been given up, and its replicas deleted.
         ClusterState current = orders.await(context.metadata().sync(), group);
         if (current.groups().noneMatch(group::equals) || raft.status().term() != status.term()) {
+            return;
+        }
+        if (!agree) {
+            takeBack(group, status, current);
             return;
         }
         // A leader that is to go stays a voter and hands over. Its heir's reconfigurer removes it, on that node's own
@@ -144,7 +149,9 @@ final class Reconfigurer {
             return;
         }
         if (!group.target().contains(context.self())) {
-            if (isGoodTimeToHandOver(group, status)) {
+            if (isGoodTimeToHandOver(group, status)
+                    && !caughtUp(group, group.target(), status.term()).isEmpty()
+                    && orders.await(ArrivalCheck.passes(group, replica, context), group)) {
                 stepDown(group);
             } else {
                 orders.rest(AFTER_FAILURE);
@@ -157,9 +164,24 @@ final class Reconfigurer {
                 .filter(node -> !group.members().contains(node) && !node.equals(context.self()))
                 .toList();
         if (caughtUp(group, arrivals, status.term()).containsAll(arrivals)
+                && orders.await(ArrivalCheck.passes(group, replica, context), group)
                 && orders.await(raft.confirmLeadership(status.term()), group)) {
             settle(group, group.arrived());
         }
+    }
+
+    /** Arrivals that differ are about to close, and must not take the majority with them. */
+    private void takeBack(GroupInfo group, RaftReplica.Status status, ClusterState state) throws InterruptedException {
+        List<String> earlier = Stream.concat(group.members().stream(), Stream.of(context.self()))
+                .distinct()
+                .toList();
+        long staying = status.members().stream().filter(earlier::contains).count();
+        if (2 * staying <= status.members().size() && earlier.stream().allMatch(state::isUp)) {
+            LOG.warn("Group {} goes back to {}, since its new replicas differ from those", group.id(), earlier);
+            lastChange = raft.changeMembers(earlier);
+            orders.await(lastChange, group);
+        }
+        orders.rest(AFTER_FAILURE);
     }
 
     /** Queries go to a learner only once it has been filled. */

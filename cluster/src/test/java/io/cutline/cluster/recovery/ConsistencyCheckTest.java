@@ -69,6 +69,18 @@ class ConsistencyCheckTest {
     }
 
     @Test
+    void anArrivalIsContradictedByTheEarlierVotersThatCanTell() {
+        own = new Digests(List.of(sample(6, 1), sample(5, 1)), -1);
+        assertThat(DigestVerdict.isContradicted(own, List.of(at(5, 2), at(4, 1), Digests.NONE)))
+                .isTrue();
+        assertThat(DigestVerdict.isContradicted(own, List.of(new Digests(List.of(sample(6, 2), sample(5, 1)), -1))))
+                .isTrue();
+        assertThat(DigestVerdict.isContradicted(own, List.of(at(5, 2), at(6, 1))))
+                .isFalse();
+        assertThat(DigestVerdict.isContradicted(own, List.of(at(4, 2)))).isFalse();
+    }
+
+    @Test
     void aLearnerHasNoVote() {
         group = group.settledOn(List.of("b"));
         peers.put("b", at(5, 2));
