@@ -16,4 +16,6 @@ A write without it gets 503 until the index is whole, so a new start deletes nob
 
 **Cost.** Feeds wait until their index is restored.
 
-**Left.** A node of an earlier build knows no key. For a mapping or a deletion, the node checks the key just before it acts on the name, and not in the same step.
+**In one step.** For a mapping or a deletion, the node checked the key and then acted on the name. Now the metadata's entry names that uuid (`AdminTest.aMappingThatIsMeantForOneIndex…`). The gap was inside one request, so it was not staged on real nodes.
+
+**Left.** A node of an earlier build knows no key.

@@ -228,6 +228,27 @@ class AdminTest {
 
     @Test
     @Execution(CONCURRENT)
+    void aMappingThatIsMeantForOneIndexDoesNotReachTheNextOfItsName() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 1).start(0)) {
+            cluster.awaitGreen();
+            cluster.createIndex("a", 1, 0);
+            IndexInfo first = cluster.state().requireIndex("a");
+            cluster.admin().deleteIndex("a").join();
+            cluster.createIndex("a", 1, 0);
+            Mapping added = new Mapping(List.of(new Mapping.Field("late", FieldType.LONG)));
+
+            assertThat(cluster.admin().putMapping(first, added)).failsWithin(Duration.ofMinutes(1));
+            assertThat(cluster.state().requireIndex("a").mapping().field("late"))
+                    .isEmpty();
+
+            cluster.admin().putMapping(cluster.state().requireIndex("a"), added).join();
+            assertThat(cluster.state().requireIndex("a").mapping().field("late"))
+                    .isPresent();
+        }
+    }
+
+    @Test
+    @Execution(CONCURRENT)
     void acceptingALossWhileEveryGroupHasALeaderOnlyStartsAnEpoch() throws IOException {
         try (TestCluster cluster = new TestCluster(root, 3).start(0, 1, 2)) {
             cluster.awaitGreen();

@@ -45,6 +45,9 @@ public interface Admin {
     /** Adds the fields that the index lacks. Every write sent afterwards is checked against them. */
     CompletableFuture<Void> putMapping(String index, Mapping added);
 
+    /** Likewise, but it fails if the name has another index by then. */
+    CompletableFuture<Void> putMapping(IndexInfo meant, Mapping added);
+
     default CompletableFuture<Void> putMapping(String index, List<Mapping.Field> fields) {
         return putMapping(index, new Mapping(fields));
     }

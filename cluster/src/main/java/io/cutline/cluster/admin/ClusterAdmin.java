@@ -217,6 +217,16 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
     }
 
     @Override
+    public CompletableFuture<Void> putMapping(IndexInfo meant, Mapping added) {
+        return run(() -> changeMapping(
+                meant.name(),
+                meant.uuid(),
+                added.fields(),
+                Reach.EVERY_NODE,
+                held -> new Command.PutMapping(meant.name(), added, held.revision())));
+    }
+
+    @Override
     public CompletableFuture<IndexInfo> offerFields(IndexInfo index, Function<Mapping, List<Mapping.Field>> newTo) {
         return supply(() -> changeMapping(index.name(), index.uuid(), List.of(), Reach.PROMPT_NODES, held -> {
                     List<Mapping.Field> fields = newTo.apply(

@@ -23,6 +23,7 @@ import io.cutline.server.http.Request;
 import io.cutline.server.http.Router;
 import io.cutline.shard.document.RereadDates;
 import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -158,10 +159,7 @@ public final class IndexEndpoints {
 
     private Reply delete(Request request) {
         String name = IndexNames.requireOne(request.segment("index"));
-        if (WriteRequests.restoreOf(request).isMade()) {
-            WriteRequests.restoreOf(request).requireFits(named(request, Right.ADMIN));
-        }
-        Optional<UUID> named = request.uuid("uuid");
+        Optional<UUID> named = uuidNamedBy(request);
         try {
             Optional<UUID> known = named.isPresent()
                     ? catalog.syncWhileLeased()
@@ -191,6 +189,17 @@ public final class IndexEndpoints {
         return Reply.acknowledged();
     }
 
+    /** A restore's key names one too. */
+    private Optional<UUID> uuidNamedBy(Request request) {
+        RestoreClaim restore = WriteRequests.restoreOf(request);
+        if (!restore.isMade()) {
+            return request.uuid("uuid");
+        }
+        IndexInfo filled = named(request, Right.ADMIN);
+        restore.requireFits(filled);
+        return request.uuid("uuid").or(() -> Optional.of(filled.uuid()));
+    }
+
     /** A uuid is never used again, so a request that names one is harmless however late it comes. */
     private static Optional<UUID> requireNamed(ClusterState state, String name, Optional<UUID> meant) {
         Optional<UUID> now = state.index(name)
@@ -206,13 +215,18 @@ public final class IndexEndpoints {
     private Reply putMapping(Request request) {
         ObjectNode body = request.json();
         Map<String, Mapping> additions = new LinkedHashMap<>();
+        RestoreClaim restore = WriteRequests.restoreOf(request);
+        Map<String, IndexInfo> seen = new HashMap<>();
         for (IndexInfo index : allNamed(request, Right.ADMIN)) {
-            WriteRequests.restoreOf(request).requireFits(index);
+            restore.requireFits(index);
+            seen.put(index.name(), index);
             additions.put(index.name(), MappingJson.parse(body.deepCopy(), index.mapping()));
         }
         List<String> indices = List.copyOf(additions.keySet());
-        Consumer<String> change =
-                index -> admin.putMapping(index, additions.get(index)).join();
+        Consumer<String> change = index -> (restore.isMade()
+                        ? admin.putMapping(seen.get(index), additions.get(index))
+                        : admin.putMapping(index, additions.get(index)))
+                .join();
         if (indices.size() == 1) {
             change.accept(indices.getFirst());
         } else {
