@@ -1,6 +1,6 @@
 # A backup lacked deletes if a reshape switched and reverted within it (1120)
 
-**Found by** a model's independent test of backups, as a lead, and staged with `backup_takes_another_indexs_tombstones.py`.
+**Found by** a model's independent test of backups, as a lead, and staged with `backup_takes_another_indexs_tombstones.py`. Another staged it too, as 1001.
 
 **How it showed.** The backup succeeded. After its restore, deleted documents returned in an older version.
 

@@ -26,6 +26,6 @@ So the columns keep what the releases store, and only the check is new.
 
 **Tests.** `OneReadingTest`, `FittingFieldsTest`, and `BackupTest.anAmbiguousDate…`.
 
-**The cost.** An ambiguous date that `import` or a restore brings to a late field may be an error when it is read, where it was a guess. A backup counts each column of dates once more, and an index with a misfit among its dates is restored with every field late. After the upgrade, the first query of a late date field parses the sources once more.
+**The cost.** An ambiguous date that `import` or a restore brings to a late field may be an error when it is read, where it was a guess. A backup counts each column of dates once more. A restore maps the first that has a misfit after the documents, with all later fields. At first it mapped every field so, which made an error of a guess that an earlier field had accepted (`WholeCopiesTest.aGuessThatAField…`). After the upgrade, the first query of a late date field parses the sources once more.
 
-**Left.** Until `finish-upgrade` an update still takes such a date. Rows from below wire level 8 are read as their build did, in late fields too.
+**Left.** A restore also maps late the fields after one that some document's value is too long for, since a backup tells a document's age by its NULLs. An accepted guess in those is then an error (`WholeCopiesTest.expectedToFail…`). Until `finish-upgrade` an update still takes such a date. Rows from below wire level 8 are read as their build did, in late fields too.

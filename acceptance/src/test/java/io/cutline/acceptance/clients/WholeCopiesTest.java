@@ -111,6 +111,47 @@ class WholeCopiesTest {
     }
 
     @Test
+    void aGuessThatAFieldHadAcceptedIsStillReadBesideAnotherFieldsMisfit() throws IOException {
+        fillWithAGuess("{'at': {'type': 'date'}}");
+        send("PUT /guessed/_mapping", "{'properties': {'note': {'type': 'date'}}}");
+
+        backUpAndRestore();
+
+        assertThat(rest.sql("SELECT at FROM guessed").body()).contains("2024-11-03T05:30:00Z");
+        assertThat(rest.sql("SELECT note FROM guessed").body()).contains("42804");
+    }
+
+    /** A backup takes the NULL for a sign that the document is older than that field, and so than all later ones. */
+    @Test
+    void expectedToFailSoItIsBesideATextThatIsTooLongForAnEarlierField() throws IOException {
+        fillWithAGuess("{'note': {'type': 'keyword', 'ignore_above': 2}, 'at': {'type': 'date'}}");
+
+        backUpAndRestore();
+
+        assertThat(rest.sql("SELECT at FROM guessed").body()).contains("42804", "the date is ambiguous");
+    }
+
+    /** Only a copy, such as a restore's, can bring one to a field that exists. */
+    private static void fillWithAGuess(String fields) {
+        String unfinished = "{'mappings': {'_meta': {'cutline_restore': 'unfinished'}, 'properties': " + fields + "}}";
+        String key = "?restore_key="
+                + rest.put("/guessed", unfinished.replace('\'', '"'))
+                        .require()
+                        .required("restore_key")
+                        .asText();
+        send("PUT /guessed/_create/1" + key, "{'at': '2024-11-03T01:30[America/New_York]', 'note': 'unknown'}");
+        send("PUT /guessed/_mapping" + key, "{'_meta': {}}");
+    }
+
+    private void backUpAndRestore() throws IOException {
+        Visibility.awaitBy(() -> rest.post("/_refresh", ""));
+        assertThat(rest.sql("SELECT at FROM guessed").body()).contains("2024-11-03T05:30:00Z");
+        tool(cluster.node(0).http(), "backup", indices()).require();
+        empty();
+        tool(cluster.node(0).http(), "restore", List.of()).require();
+    }
+
+    @Test
     void aSnapshotThatMayYetSucceedIsNotListedAsFailed() throws IOException {
         send("PUT /plain", "{}");
         send("PUT /_snapshot/full", "{'type': 'fs', 'settings': {'location': 'full'}}");

@@ -9,7 +9,6 @@ import java.sql.SQLException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,7 +40,7 @@ final class BackupAttempt {
     private final BackupWriter writer;
     private final Map<String, JsonNode> uuids = new HashMap<>();
     private final Map<String, Tombstones> tombstones = new LinkedHashMap<>();
-    private final Set<String> withMisfitDates = new HashSet<>();
+    private final Map<String, DateColumns> misfitDates = new HashMap<>();
     private Optional<Definitions> definitions = Optional.empty();
 
     BackupAttempt(RestClient rest, Set<String> names, CutReader reader, BackupWriter writer) {
@@ -81,9 +80,8 @@ final class BackupAttempt {
         Map<String, CutReader.Columns> columns = new LinkedHashMap<>();
         for (String name : names) {
             columns.put(name, prepare(name));
-            if (reader.hasMisfitAmong(name, columns.get(name).dates())) {
-                withMisfitDates.add(name);
-            }
+            misfitDates.put(
+                    name, reader.withMisfitsAmong(name, columns.get(name).dates()));
         }
         copyTombstones();
         JsonNode aliases = aliases();
@@ -218,7 +216,7 @@ final class BackupAttempt {
                 writer.widthsOf(name, false),
                 writer.widthsOf(name, true),
                 contents.documents(),
-                new Manifest.Dates(columns.dates(), contents.dates(), withMisfitDates.contains(name)),
+                Manifest.Dates.of(columns.dates(), contents.dates(), misfitDates.get(name)),
                 writer.hasTombstones(name));
     }
 

@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -100,22 +101,33 @@ final class CutReader implements AutoCloseable {
      * An ambiguous date that is older than its field is read here as its guess and not as NULL, so no width shows it. A node names only the
      * first misfit that it meets, so any counts. Ask before the cut is held, since a transaction takes no statement after ten minutes.
      */
-    boolean hasMisfitAmong(String index, DateColumns dates) throws SQLException {
-        for (String count : knowsMisfits ? dates.counts(index) : List.<String>of()) {
-            execute("SET cutline.ignore_malformed = off");
-            try {
-                execute(count);
-            } catch (SQLException e) {
-                if (!PSQLState.DATATYPE_MISMATCH.getState().equals(e.getSQLState())) {
-                    throw e;
-                } else if (e.getMessage().contains("does not fit")) {
-                    return true;
+    DateColumns withMisfitsAmong(String index, DateColumns dates) throws SQLException {
+        Map<String, List<String>> found = new TreeMap<>();
+        for (var table :
+                (knowsMisfits ? dates : DateColumns.NONE).byNestedField().entrySet()) {
+            for (String column : table.getValue()) {
+                if (meetsAMisfit(DateColumns.count(index, table.getKey(), column))) {
+                    found.computeIfAbsent(table.getKey(), _ -> new ArrayList<>())
+                            .add(column);
                 }
-            } finally {
-                readMisfitsAsNull();
             }
         }
-        return false;
+        return new DateColumns(found);
+    }
+
+    private boolean meetsAMisfit(String query) throws SQLException {
+        execute("SET cutline.ignore_malformed = off");
+        try {
+            execute(query);
+            return false;
+        } catch (SQLException e) {
+            if (!PSQLState.DATATYPE_MISMATCH.getState().equals(e.getSQLState())) {
+                throw e;
+            }
+            return e.getMessage().contains("does not fit");
+        } finally {
+            readMisfitsAsNull();
+        }
     }
 
     void releaseCut() throws SQLException {

@@ -12,13 +12,17 @@ import java.util.stream.Collectors;
 record DateColumns(Map<String, List<String>> byNestedField) {
     static final DateColumns NONE = new DateColumns(Map.of());
 
-    /** For each column, a query that reads it in every shard. */
-    List<String> counts(String index) {
-        return byNestedField.entrySet().stream()
-                .flatMap(table -> table.getValue().stream()
-                        .map(column -> "SELECT count(%s) FROM public.%s"
-                                .formatted(CutReader.quote(column), tableOf(index, table.getKey()))))
-                .toList();
+    /** A query that reads a column in every shard. */
+    static String count(String index, String nestedField, String column) {
+        return "SELECT count(%s) FROM public.%s".formatted(CutReader.quote(column), tableOf(index, nestedField));
+    }
+
+    List<String> ofDocuments() {
+        return byNestedField.getOrDefault("", List.of());
+    }
+
+    boolean hasNested() {
+        return byNestedField.keySet().stream().anyMatch(field -> !field.isEmpty());
     }
 
     private static String tableOf(String index, String nestedField) {

@@ -7,6 +7,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -33,8 +34,11 @@ record IndexRestore(
     void run(Manifest backup) throws IOException, SQLException {
         System.out.println("Restoring " + index.name() + ". If this stops, delete the index before you try again.");
         Manifest.Dates dates = Objects.requireNonNullElse(
-                index.dates(), new Manifest.Dates(DateColumns.NONE, Fingerprint.EMPTY, false));
-        Sent sent = createAndFill(dates.haveMisfits() ? Early.NOTHING : Early.ALL, backup);
+                index.dates(), Manifest.Dates.of(DateColumns.NONE, Fingerprint.EMPTY, DateColumns.NONE));
+        Early early = dates.haveMisfits() && dates.withMisfits() == null
+                ? Early.NOTHING
+                : misfitDates().hasNested() ? Early.UNNESTED : Early.ALL;
+        Sent sent = createAndFill(early, backup);
         // The other columns follow from sources and the mapping, so none is read, and every width is 0.
         CutReader.Contents found = reader.read(
                         Map.of(index.name(), new CutReader.Columns(List.of(), dates.columns())), (_, _) -> {})
@@ -51,6 +55,13 @@ record IndexRestore(
                 index.name(),
                 found.documents().documents(),
                 index.dates() == null ? ", which is of a format that has no instants to compare" : "");
+    }
+
+    /** These must be younger than the documents, so that an ambiguous date is a misfit again. Any other keeps the guess that it had accepted. */
+    private DateColumns misfitDates() {
+        return Optional.ofNullable(index.dates())
+                .map(Manifest.Dates::withMisfits)
+                .orElse(DateColumns.NONE);
     }
 
     private Sent createAndFill(Early early, Manifest backup) throws IOException, SQLException {
@@ -83,15 +94,15 @@ record IndexRestore(
         var tombstones = new SavedTombstones(index, folder, backup.cut());
         var bar = new ProgressBar(index.contents().documents());
         long done = 0;
+        int mostEarly = (int) index.fields().keySet().stream()
+                .takeWhile(field -> !misfitDates().ofDocuments().contains(field))
+                .count();
 
         for (int i = 0; i < files.size(); i++) {
             Manifest.File file = files.get(i);
             if (early != Early.NOTHING) {
-                mapping.widenTo(files.stream()
-                        .skip(i)
-                        .mapToInt(Manifest.File::width)
-                        .min()
-                        .orElseThrow());
+                mapping.widenTo(
+                        files.stream().skip(i).mapToInt(Manifest.File::width).reduce(mostEarly, Math::min));
             }
             long before = done;
             try (Rows rows = folder.documents(index.name(), file, document -> {

@@ -80,11 +80,18 @@ record Manifest(
      *
      * @param haveMisfits whether some do not fit their field, as an ambiguous one that is older does not. A restore that mapped it first
      *     would accept its guess
+     * @param withMisfits the columns that have those. Null if there are none, or the backup does not say which
      */
     record Dates(
             DateColumns columns,
             Fingerprint values,
-            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean haveMisfits) {}
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean haveMisfits,
+            @JsonInclude(JsonInclude.Include.NON_NULL) DateColumns withMisfits) {
+        static Dates of(DateColumns columns, Fingerprint values, DateColumns withMisfits) {
+            boolean hasAny = !withMisfits.equals(DateColumns.NONE);
+            return new Dates(columns, values, hasAny, hasAny ? withMisfits : null);
+        }
+    }
 
     /** Of documents. */
     record File(String name, int width, boolean isEarlier) {
