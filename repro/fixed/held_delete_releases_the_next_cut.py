@@ -17,7 +17,9 @@ with Cluster(3, "500m") as c, c.socket(2) as held:
     must("the first cut", c.call(0, "PUT", "/_cuts/close", {"indices": ["t"]}))
     c.signal(2, "STOP")
     if "control" not in sys.argv:
-        held.sendall(b"GET /_cuts HTTP/1.1\r\nHost: n2\r\n\r\nDELETE /_cuts/close HTTP/1.1\r\nHost: n2\r\n\r\n")
+        held.sendall(
+            b"GET /_cuts HTTP/1.1\r\nHost: localhost\r\n\r\nDELETE /_cuts/close HTTP/1.1\r\nHost: localhost\r\n\r\n"
+        )
     for _ in range(20):
         if c.call(0, "DELETE", "/_cuts/close")[0] in (200, 404):
             break
