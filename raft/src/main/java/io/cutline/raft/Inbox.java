@@ -108,7 +108,7 @@ final class Inbox {
             if (vote.getPreVote() && own.isStanding() && winsTie(own, vote)) {
                 throw ErrorCode.UNAVAILABLE.error("this replica is standing too, and goes first");
             }
-            return own.vote(vote, hasHeardLeaderWithin(wiring.settings().electionTimeout()))
+            return own.vote(vote, hasHeardLeaderWithin(wiring.electionTimeout().least()))
                     .toByteArray();
         });
     }

@@ -1,7 +1,6 @@
 package io.cutline.raft;
 
 import java.io.IOException;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -12,17 +11,17 @@ final class LeaderWatch {
     private static final int MOST_IDLE_CHECKS = 50;
 
     private final String self;
-    private final Duration patience;
+    private final ElectionTimeout timeout;
     private final HandOver handOver;
     private int idleChecks;
     private boolean lackedQuorum;
     private long awaitedIndex = -1;
     private long awaitedSinceNanos;
 
-    LeaderWatch(String self, RaftSettings settings, HandOver handOver) {
+    LeaderWatch(String self, ElectionTimeout timeout, HandOver handOver) {
         this.self = self;
         this.handOver = handOver;
-        patience = settings.longestElectionTimeout();
+        this.timeout = timeout;
     }
 
     void check(RatisRun run) throws IOException {
@@ -47,7 +46,7 @@ final class LeaderWatch {
         List<String> inTouch = Stream.concat(
                         Stream.of(self),
                         run.replicators().stream()
-                                .filter(follower -> follower.isInTouch(patience))
+                                .filter(follower -> follower.isInTouch(timeout.longest()))
                                 .map(Replicator::node))
                 .toList();
         boolean lacksQuorum = run.isLeader() && !run.voters().isQuorum(inTouch);
@@ -73,7 +72,7 @@ final class LeaderWatch {
             awaitedIndex =
                     ahead.stream().mapToLong(Replicator::matchIndex).min().orElseThrow();
             awaitedSinceNanos = System.nanoTime();
-        } else if (System.nanoTime() - awaitedSinceNanos > patience.toNanos()) {
+        } else if (System.nanoTime() - awaitedSinceNanos > timeout.longest().toNanos()) {
             awaitedIndex = -1;
             handOver.abdicateInFavourOf(nodes);
         }

@@ -18,6 +18,10 @@ public record RaftSettings(Duration electionTimeout, int segmentBytes, int spare
         this(electionTimeout, segmentBytes, spareSegments, NodeSetting.MEMORY.value() / 8);
     }
 
+    RaftSettings withElectionTimeout(Duration timeout) {
+        return new RaftSettings(timeout, segmentBytes, spareSegments, cacheBytes);
+    }
+
     Duration longestElectionTimeout() {
         return electionTimeout.multipliedBy(7).dividedBy(5);
     }

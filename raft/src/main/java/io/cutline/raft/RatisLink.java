@@ -94,7 +94,7 @@ public final class RatisLink implements ServerFactory, RaftServerRpc {
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
         RatisProperties.setFirstElectionTimeout(
-                server.getProperties(), wiring.settings().electionTimeout());
+                server.getProperties(), wiring.electionTimeout().least());
         RaftServer.Division division = server.getDivision(RaftGroupId.valueOf(wiring.group()));
         long term = request.getCandidateTerm() + (request.getPreVote() ? 1 : 0);
         CompletableFuture<RequestVoteReplyProto> reply = null;
@@ -134,7 +134,7 @@ public final class RatisLink implements ServerFactory, RaftServerRpc {
                         peer.toStringUtf8(),
                         RecoveryElection.REPORT,
                         wiring.group(),
-                        wiring.settings().electionTimeout());
+                        wiring.electionTimeout().least());
     }
 
     private static CompletableFuture<RequestVoteReplyProto> answer(
@@ -158,7 +158,7 @@ public final class RatisLink implements ServerFactory, RaftServerRpc {
     }
 
     private CompletableFuture<byte[]> call(Rpc<Calls.Encoded, byte[]> rpc, ByteString peer, byte[] message) {
-        Duration timeout = wiring.settings().electionTimeout();
+        Duration timeout = wiring.electionTimeout().least();
         String node = peer.toStringUtf8();
         var request = new Calls.Encoded(
                 wiring.group(), message, wiring.gate().incumbents().of(node));

@@ -100,6 +100,7 @@ final class RatisReplica implements RaftReplica, LogView {
                 group,
                 transport,
                 host.settings(),
+                new ElectionTimeout(host.settings()),
                 host.health()::timings,
                 host.throttle(),
                 host.logCaches(),
@@ -114,7 +115,7 @@ final class RatisReplica implements RaftReplica, LogView {
         recoveryElection = new RecoveryElection(group, host.direct(), host.scheduler(), this, gate, admissions);
         vacancy = new Vacancy(wiring, this, proposals);
         handOver = new HandOver(wiring, proposals, membership, vacancy, errands, this::running);
-        leaderWatch = new LeaderWatch(transport.self(), host.settings(), handOver);
+        leaderWatch = new LeaderWatch(transport.self(), wiring.electionTimeout(), handOver);
         takeover = new Takeover(wiring, host.health(), inbox, this::running);
         receiver = new SnapshotReceiver(log.incoming());
     }
@@ -207,7 +208,12 @@ final class RatisReplica implements RaftReplica, LogView {
         Voters voters = ratis.voters();
         return role(ratis, term) == Role.LEADER
                 ? host.termChecks()
-                        .confirm(wiring.group(), term, voters, wiring.gate().incumbents())
+                        .confirm(
+                                wiring.group(),
+                                term,
+                                voters,
+                                wiring.gate().incumbents(),
+                                wiring.electionTimeout().least())
                 : CompletableFuture.completedFuture(false);
     }
 
@@ -419,6 +425,9 @@ final class RatisReplica implements RaftReplica, LogView {
         if (run.isStarting()) {
             run.startTimerIfHalfAdded();
         }
+        wiring.electionTimeout()
+                .fitTo(host.health().roundTripIfAllAreSlow(run.voters().all()));
+        run.adoptElectionTimeout();
         leaderWatch.check(run);
         takeover.check();
         countLostLead();

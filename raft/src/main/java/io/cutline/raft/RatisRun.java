@@ -56,6 +56,7 @@ final class RatisRun implements AutoCloseable {
     private final RatisLink link;
     private final RaftServer server;
     private final RaftServer.Division division;
+    private final RatisTimers timers;
     private final RaftGroupId groupId;
     private final ClientId client = ClientId.randomId();
     private final AtomicLong callIds = new AtomicLong();
@@ -91,6 +92,7 @@ final class RatisRun implements AutoCloseable {
                 .setParameters(link.asParameters())
                 .build();
         division = server.getDivision(groupId);
+        timers = new RatisTimers(division.properties());
         try {
             server.start();
         } catch (IOException | RuntimeException e) {
@@ -206,6 +208,11 @@ final class RatisRun implements AutoCloseable {
     /** Whether Ratis began with this replica as no full voter, and has no timer for elections yet. */
     boolean isStarting() {
         return division.getInfo().getLifeCycleState() == LifeCycle.State.STARTING;
+    }
+
+    /** Called often, on the replica's serial thread. */
+    void adoptElectionTimeout() {
+        timers.set(wiring.electionTimeout().least(), wiring.electionTimeout().longest());
     }
 
     boolean isLeader() {

@@ -189,7 +189,7 @@ final class Replicator extends LogAppenderBase {
                 next == 0 && !(wantsSnapshot && wiring.machine().durable().index() >= 0);
         if (next >= getRaftLog().getStartIndex() && (mayReplayAll || previous.isPresent())) {
             // Entries go only to a follower that is known to be there, and to be at this place.
-            boolean ready = isInTouch(wiring.settings().electionTimeout()) && follower.getMatchIndex() >= next - 1;
+            boolean ready = isInTouch(wiring.electionTimeout().least()) && follower.getMatchIndex() >= next - 1;
             exchange(next, previous, ready && !behind ? read(next, end) : List.of());
         } else {
             sendSnapshot();
@@ -342,7 +342,7 @@ final class Replicator extends LogAppenderBase {
                         Optional.empty(),
                         List.of(),
                         -1,
-                        wiring.settings().electionTimeout());
+                        wiring.electionTimeout().least());
             }
         }
     }
@@ -368,7 +368,7 @@ final class Replicator extends LogAppenderBase {
      */
     private boolean mayBeDeaf() {
         return !isInTouch(wiring.settings().heartbeat().multipliedBy(3))
-                && isInTouch(wiring.settings().longestElectionTimeout().multipliedBy(2));
+                && isInTouch(wiring.electionTimeout().longest().multipliedBy(2));
     }
 
     private Optional<UUID> unmatchedWriter(Optional<TermIndex> previous) throws IOException {

@@ -146,7 +146,7 @@ final class Takeover {
      */
     private boolean isGone(String leader) {
         Peer peer = health.peer(leader);
-        Duration timeout = wiring.settings().electionTimeout();
+        Duration timeout = wiring.electionTimeout().least();
         return peer.isDead()
                 || (quietChecks >= FEWEST_QUIET_CHECKS
                         && !inbox.hasHeardLeaderWithin(timeout)

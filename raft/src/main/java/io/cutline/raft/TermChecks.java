@@ -1,5 +1,6 @@
 package io.cutline.raft;
 
+import com.google.common.collect.Comparators;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
@@ -77,9 +78,13 @@ final class TermChecks {
         });
     }
 
-    /** The caller has just seen that its own replica leads in {@code term}. */
-    CompletableFuture<Boolean> confirm(UUID group, long term, Voters voters, Incumbents incumbents) {
-        Check check = new Check(group, term, voters, incumbents);
+    /**
+     * The caller has just seen that its own replica leads in {@code term}.
+     *
+     * @param patience how long a voter may take, if that is longer than usual
+     */
+    CompletableFuture<Boolean> confirm(UUID group, long term, Voters voters, Incumbents incumbents, Duration patience) {
+        Check check = new Check(group, term, voters, incumbents, patience);
         check.answer(transport.self(), true);
         if (!check.result.isDone()) {
             enqueue(check);
@@ -144,11 +149,12 @@ final class TermChecks {
         Question question = new Question(
                 checks.stream().map(check -> check.group).distinct().toList(), incumbents);
         long sentNanos = scheduler.nanoTime();
-        transport.call(peer, TERMS, question, TIMEOUT).whenComplete((reply, failure) -> {
+        Duration timeout = checks.stream().map(check -> check.patience).reduce(TIMEOUT, Comparators::max);
+        transport.call(peer, TERMS, question, timeout).whenComplete((reply, failure) -> {
             Map<UUID, Long> terms = failure == null ? reply.terms() : Map.of();
             tookNanos.put(
                     peer,
-                    terms.size() == question.groups().size() ? scheduler.nanoTime() - sentNanos : TIMEOUT.toNanos());
+                    terms.size() == question.groups().size() ? scheduler.nanoTime() - sentNanos : timeout.toNanos());
             for (Check check : checks) {
                 check.answer(peer, terms.getOrDefault(check.group, Long.MAX_VALUE) <= check.term);
             }
@@ -160,6 +166,7 @@ final class TermChecks {
         final long term;
         final Voters voters;
         final Incumbents incumbents;
+        final Duration patience;
         final CompletableFuture<Boolean> result = new CompletableFuture<>();
 
         /** Only for the scheduler's thread. */
@@ -168,7 +175,8 @@ final class TermChecks {
         private final Set<String> agreed = ConcurrentHashMap.newKeySet();
         private final Set<String> possible = ConcurrentHashMap.newKeySet();
 
-        Check(UUID group, long term, Voters voters, Incumbents incumbents) {
+        Check(UUID group, long term, Voters voters, Incumbents incumbents, Duration patience) {
+            this.patience = patience;
             this.group = group;
             this.term = term;
             this.voters = voters;

@@ -19,6 +19,7 @@ record Wiring(
         UUID group,
         Transport transport,
         RaftSettings settings,
+        ElectionTimeout electionTimeout,
         Supplier<Timings> timings,
         Throttle throttle,
         Shares logCaches,

@@ -167,7 +167,7 @@ final class ModelRaft implements LogView {
     }
 
     CompletableFuture<Boolean> confirmLeadership() {
-        return termChecks.confirm(GROUP, disk.term, configuration(), gate.incumbents());
+        return termChecks.confirm(GROUP, disk.term, configuration(), gate.incumbents(), Duration.ZERO);
     }
 
     private void tick() {

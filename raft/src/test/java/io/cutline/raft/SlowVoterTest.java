@@ -4,6 +4,7 @@ import io.cutline.core.rpc.Rpc;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -36,6 +37,27 @@ class SlowVoterTest {
             group.slowDown("a", Duration.ofMillis(1200), Rpc.Lane.values());
             group.stop("b");
             goesOnBesideSlowA(group, "b");
+        }
+    }
+
+    /** A round trip of one and a half election timeouts, as among nodes that are starved of CPU. */
+    @Test
+    void votersThatAreAllSlowStillElectALeaderAndTakeWrites() throws IOException {
+        try (TestGroup group = new TestGroup(root, "a", "b", "c")) {
+            group.leader("a");
+            group.assertWhole();
+            List.of("a", "b", "c").forEach(node -> group.slowDown(node, Duration.ofMillis(375), Rpc.Lane.values()));
+            group.stop("a");
+
+            TestGroup.eventually().until(() -> group.tryWrite(0));
+            TestGroup.eventually()
+                    .until(() -> group.leader()
+                            .replica
+                            .confirmLeadership(group.leader().term())
+                            .join());
+            group.start("a");
+            group.heal();
+            group.assertWhole();
         }
     }
 

@@ -14,6 +14,7 @@ import io.cutline.raft.recovery.Voters;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -182,7 +183,7 @@ class StaleDiskTest {
             Voters voters = new Voters(List.of("a", "b", "c"), List.of());
             assertThat(leader.host
                             .termChecks()
-                            .confirm(group.id(), term, voters, Incumbents.NONE)
+                            .confirm(group.id(), term, voters, Incumbents.NONE, Duration.ZERO)
                             .join())
                     .isFalse();
             assertUnavailable(group, "c");

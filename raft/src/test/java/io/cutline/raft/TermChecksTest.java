@@ -34,7 +34,7 @@ class TermChecksTest {
     }
 
     private boolean confirm(Voters voters) {
-        CompletableFuture<Boolean> result = checks.confirm(new UUID(0, 0), 5, voters, Incumbents.NONE);
+        CompletableFuture<Boolean> result = checks.confirm(new UUID(0, 0), 5, voters, Incumbents.NONE, Duration.ZERO);
         assertThat(sim.runUntil(result::isDone, Duration.ofMillis(50))).isTrue();
         return result.join();
     }
@@ -57,7 +57,8 @@ class TermChecksTest {
         start("c");
         sim.node("b").orElseThrow().pause();
         for (long calls : List.of(2L, 1L)) {
-            CompletableFuture<Boolean> result = sparing.confirm(new UUID(0, 0), 5, THREE, Incumbents.NONE);
+            CompletableFuture<Boolean> result =
+                    sparing.confirm(new UUID(0, 0), 5, THREE, Incumbents.NONE, Duration.ZERO);
             sim.run(Duration.ofMillis(50));
             assertThat(result).isCompletedWithValue(true);
             sim.run(Duration.ofSeconds(2));
@@ -84,9 +85,10 @@ class TermChecksTest {
             sizes.add(question.groups().size());
             return new CompletableFuture<>();
         });
-        IntStream.range(0, 20).forEach(group -> checks.confirm(new UUID(0, group), 5, THREE, Incumbents.NONE));
+        IntStream.range(0, 20)
+                .forEach(group -> checks.confirm(new UUID(0, group), 5, THREE, Incumbents.NONE, Duration.ZERO));
         sim.run(Duration.ofMillis(50));
-        checks.confirm(new UUID(0, 0), 5, THREE, Incumbents.NONE);
+        checks.confirm(new UUID(0, 0), 5, THREE, Incumbents.NONE, Duration.ZERO);
         sim.run(Duration.ofMillis(50));
         assertThat(sizes).containsExactly(20, 1);
     }

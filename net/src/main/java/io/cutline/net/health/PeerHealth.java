@@ -41,6 +41,12 @@ public final class PeerHealth {
 
     private static final int FEW = 5;
 
+    /** A hand-over takes three round trips, and the group has no leader meanwhile. */
+    private static final long SLOWEST_HEIR_NANOS = Duration.ofMillis(333).toNanos();
+
+    /** Shorter round trips leave an election time to spare. */
+    private static final long SLOW_NANOS = Duration.ofMillis(200).toNanos();
+
     /** The nodes on which the caller wants a second opinion. */
     record Ping(List<String> about) {}
 
@@ -356,14 +362,38 @@ public final class PeerHealth {
                 .isPresent();
     }
 
-    /** Whether a leader may hand over to this voter, without the others taking the lead from it again. */
+    /** Whether a leader may hand over to this voter, without the others taking the lead from it again, or its election being late. */
     public synchronized boolean isFitToLead(String heir, Collection<String> voters) {
         return peer(heir).hasBeenWellFor(Peer.SETTLING)
                 && !hasDiskLaggedLately(heir)
                 && !hasStalledOften(heir)
+                && !spread(heir).isOftenOver(SLOWEST_HEIR_NANOS)
                 && others(voters, heir)
                         .allMatch(fellow ->
                                 spread(heir).keepsUpWith(spread(fellow)) && (stalls(heir) == 0 || stalls(fellow) > 0));
+    }
+
+    /**
+     * The round trip to the quickest of the other voters, if even that one has been slow for over a second, and all of them find one
+     * another slow too. Otherwise zero. Ask several times a second, as opinions come with later pings.
+     */
+    public synchronized Duration roundTripIfAllAreSlow(Collection<String> voters) {
+        List<String> fellows = others(voters, transport.self()).toList();
+        if (fellows.stream().anyMatch(voter -> spread(voter).lowNanos() < SLOW_NANOS)) {
+            return Duration.ZERO;
+        }
+        List<String> answering = fellows.stream()
+                .filter(voter -> !lastPong(voter).equals(Pong.NONE))
+                .toList();
+        List<Spread> amongThem = answering.stream()
+                .flatMap(holder -> others(voters, holder).map(about -> opinion(holder, about)))
+                .toList();
+        return amongThem.stream().anyMatch(spread -> spread.lowNanos() < SLOW_NANOS)
+                ? Duration.ZERO
+                : Duration.ofNanos(answering.stream()
+                        .mapToLong(voter -> watched.get(voter).answerNanos)
+                        .min()
+                        .orElse(0));
     }
 
     /** Whether writes to the relay's peer queue there for long, though that peer answers its pings promptly. */
@@ -539,6 +569,7 @@ public final class PeerHealth {
                 }
                 end(timed, failure == null);
                 if (failure == null) {
+                    peer.answerNanos = scheduler.nanoTime() - now;
                     peer.pausedNanos = pong.pausedNanos();
                     pausedBefore.ifPresent(before -> noteStall(peer, timed, before));
                 }

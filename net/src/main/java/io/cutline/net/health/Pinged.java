@@ -16,6 +16,9 @@ final class Pinged {
     final Map<String, Long> questions = new TreeMap<>();
 
     Pong lastPong = Pong.NONE;
+
+    /** How long the last ping to be answered took. */
+    long answerNanos;
     /** Disks are compared as a pong arrives, since a stall that they share would leave an older figure behind. */
     boolean hasMuchFasterDisk;
 

@@ -33,6 +33,11 @@ final class RoundTrips {
             return highNanos <= PROMPT_NANOS + 4 * other.highNanos;
         }
 
+        /** Whether two of the pings or more are known to have taken longer. */
+        boolean isOftenOver(long nanos) {
+            return lowNanos > nanos || (highNanos > nanos && highNanos < NEVER_NANOS);
+        }
+
         Spread plus(Spread next) {
             return new Spread(lowNanos + next.lowNanos, highNanos + next.highNanos);
         }
