@@ -28,5 +28,6 @@ The replay runs as upkeep, and so does not use [the holder](../class-summaries.m
 Beside that, a holder is no longer asked while all the replicas of one of the origin's groups are suspect. It had added 0.5 s before such a query failed.
 
 **Tests.** `QuestionsTest`, `ShardInquiryTest`, `ColdOriginTest`, and `ClassJoinTest.aColdReplica…` and `noHolderIsAsked…`.
+`returning_origin_stalls_joins.py` returns each of three nodes with 3.75 million suppliers in turn, beside 30 joins a second. It ran once on each build, on eight shared cores. The slowest joins on other nodes took 1,108, 1,045 and 1,549 ms before, and 609, 271 and 225 ms after. Only four joins stalled before, so it shows the wait of 1 s, and not how many meet it at the real size.
 
 **Cost.** A column that one replica is asked for is laid out on all three, unless their numberings are short of room. A large origin's first poll takes three more calls. Three skippable fields are new at level 10.

@@ -30,11 +30,23 @@ JAVA = (
     + "/bin"
 )
 JARS = f"{PRODUCT}/build/{open(f'{PRODUCT}/build/harness.last').read().strip()}/*"
+TENTH = f'"full", 8_333_333L / {SCALE} * orderShards, orderShards, 60_000_000 / {SCALE}, 64, 20_000_000 / {SCALE}, 8'
+LAYOUT = ("--order-shards", 60, "--replicas", 0, "--groups", "orders=12,suppliers=4,buyers=4")
 
 
 class Model(Cluster):
-    def __init__(self, heap: str = "1500m", opts: str = "") -> None:
-        super().__init__(2, heap, f"{OPTIONS} {opts}")
+    """Another model may give its own arguments of `Profile` for `full`, and its own options for creating the indices."""
+
+    def __init__(
+        self,
+        heap: str = "1500m",
+        opts: str = "",
+        nodes: int = 2,
+        profile: str = TENTH,
+        layout: tuple[Any, ...] = LAYOUT,
+    ) -> None:
+        super().__init__(nodes, heap, f"{OPTIONS} {opts}")
+        self.profile, self.layout = profile, layout
         self.classes = f"{SCRATCH}/tenth-{PORT}"
         self.tools: list[Any] = []
 
@@ -70,7 +82,7 @@ class Model(Cluster):
         source = open(glob.glob(f"{PRODUCT}/harness/src/main/**/workload/Profile.java", recursive=True)[0]).read()
         small, changes = re.subn(
             r'"full", 8_333_333L \* orderShards, orderShards, 60_000_000, 64, 20_000_000, 8',
-            f'"full", 8_333_333L / {SCALE} * orderShards, orderShards, 60_000_000 / {SCALE}, 64, 20_000_000 / {SCALE}, 8',
+            self.profile,
             source,
         )
         if changes != 1:
@@ -124,22 +136,7 @@ class Model(Cluster):
         return self.bench("--cluster", self.dir, "--json", f"{self.dir}/bench.json", *args)
 
     def fill(self, kept: str | None) -> None:
-        self.finish(
-            self.run(
-                "--profile",
-                "full",
-                "--order-shards",
-                60,
-                "--replicas",
-                0,
-                "--create-only",
-                "--seed",
-                7,
-                "--groups",
-                "orders=12,suppliers=4,buyers=4",
-            ),
-            120,
-        )
+        self.finish(self.run("--profile", "full", "--create-only", "--seed", 7, *self.layout), 120)
         fills = [
             self.bench(
                 "fill", "--records", f"{self.dir}/bench", "--node", n["name"], "--http", n["http"], "--sql", n["sql"]
