@@ -47,3 +47,6 @@ On busy cores the script, and `flood_stalls_on_flushes.py`, still missed their 4
 **Test.** `WriteFloodTest.theFirstBulksOfAFlood…`. **What failed:** a wait that counted from the bulk's coming was used up by yielding to queries, and 66 of 103 saved bulks were still late in that test.
 
 **The cost.** A burst of more than 16 bulks on a slow node may be sent up to half a second later. If more keep coming, some that used to be saved late get 429.
+
+**Afterwards,** on four cores beside six busy loops, the script had a p99 of 2.9 s, and `mixed_bulks_collapse_writes.py` served 87% at worst.
+Beside twelve, `flood_stalls_on_flushes.py` had p99s of 3.4, 2.3 and 2.1 s, but **said `BUG` for one cut of 5.8 s.** That is a known part of 43, and was not traced.
