@@ -21,4 +21,7 @@ By the rule above one slow or dead node changes nobody's timeout, since the othe
 
 **Cost.** Among voters that are all over 250 ms apart, a silent leader is replaced later: after four round trips. Over 333 ms apart, leads are not evened out. Ratis's two bounds are set by reflection.
 
-**What stays.** With round trips of over 2 s between all voters there is still no leader. [Starved nodes](k46-starved-nodes.md) still get old cuts.
+**Not shown on starved nodes.** Seed 77008 was begun with and without this, side by side, with 18 untrained nodes on four cores each, a tenth of the load and `power-all`. Each took over six minutes to reach its fault, and we ended both unjudged.
+Before the fault both kept losing leads: 43 in under a minute of load without this, and 77 in under two with it. So whole pauses of a process, which most pings miss, may matter more there than a slow round trip.
+
+**What stays.** With round trips of over 2 s between all voters there is still no leader (`SlowVoterTest.expectedToFail…`). [Starved nodes](k46-starved-nodes.md) still get old cuts.

@@ -30,4 +30,9 @@ Beside that, a holder is no longer asked while all the replicas of one of the or
 **Tests.** `QuestionsTest`, `ShardInquiryTest`, `ColdOriginTest`, and `ClassJoinTest.aColdReplica…` and `noHolderIsAsked…`.
 `returning_origin_stalls_joins.py` returns each of three nodes with 3.75 million suppliers in turn, beside 30 joins a second. It ran once on each build, on eight shared cores. The slowest joins on other nodes took 1,108, 1,045 and 1,549 ms before, and 609, 271 and 225 ms after. Only four joins stalled before, so it shows the wait of 1 s, and not how many meet it at the real size.
 
+**At the real size,** on 12 machines, a zone's return gave a p99 of 1,072 and 1,102 ms in two spells of ten seconds before, and of 494 and 542 ms after. Each ran once.
+
+**What stays.** In that run, once the ports had opened, four queries on other nodes took over 300 ms, and none over 480. All the other slow ones had gone to a returned node, whose ports open after 20 s, half a minute before its join indices are back. Four took 7 s.
+Two of those waited 5.9 s for a scan of suppliers on another returned node. A node that has just started has no record of who else has, so it puts nobody on probation. We did not find out why that scan was not declined. `/_ready` is meant to keep clients away meanwhile.
+
 **Cost.** A column that one replica is asked for is laid out on all three, unless their numberings are short of room. A large origin's first poll takes three more calls. Three skippable fields are new at level 10.

@@ -34,4 +34,6 @@ So these loads are beyond those cores with no fault too. That does not cover the
 
 The last row shows that the guess was wrong, and nothing was kept. What is left is to make cold nodes use less CPU.
 
+Later [elections were given more time among slow voters](761-no-leader-among-slow-voters.md). That was not shown to help here.
+
 **Test.** The command above, on three cores.

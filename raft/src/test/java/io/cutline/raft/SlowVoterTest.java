@@ -61,6 +61,19 @@ class SlowVoterTest {
         }
     }
 
+    /** 761. A ping is given up after 2 s, so nothing tells these voters from dead ones. */
+    @Test
+    void expectedToFailVotersThatAreAllOverTwoSecondsApartElectALeader() throws IOException {
+        try (TestGroup group = new TestGroup(root, "a", "b", "c")) {
+            group.leader("a");
+            group.assertWhole();
+            List.of("a", "b", "c").forEach(node -> group.slowDown(node, Duration.ofMillis(1500), Rpc.Lane.values()));
+            group.stop("a");
+
+            TestGroup.eventually().during(Duration.ofSeconds(15)).until(() -> !group.tryWrite(0));
+        }
+    }
+
     private static void goesOnBesideSlowA(TestGroup group, String... starting) throws IOException {
         group.slowDown("a", Duration.ofMillis(1200), Rpc.Lane.values());
         group.start(starting);
