@@ -296,9 +296,10 @@ public final class SecondClock implements OtherClocks {
         return nowNanos - taskNanos.getOrDefault(node, nowNanos - BYSTANDER_AFTER_NANOS) < BYSTANDER_AFTER_NANOS;
     }
 
+    /** Each is tested once, since the outcome may change with the time. */
     private List<Waiter> take(Predicate<Waiter> which) {
-        List<Waiter> taken = waiters.stream().filter(which).toList();
-        waiters.removeIf(which);
+        List<Waiter> taken = new ArrayList<>();
+        waiters.removeIf(waiter -> which.test(waiter) && taken.add(waiter));
         return taken;
     }
 
