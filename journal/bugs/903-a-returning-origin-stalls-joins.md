@@ -32,7 +32,8 @@ Beside that, a holder is no longer asked while all the replicas of one of the or
 
 **At the real size,** on 12 machines, a zone's return gave a p99 of 1,072 and 1,102 ms in two spells of ten seconds before, and of 494 and 542 ms after. Each ran once.
 
-**What stays.** In that run, once the ports had opened, four queries on other nodes took over 300 ms, and none over 480. All the other slow ones had gone to a returned node, whose ports open after 20 s, half a minute before its join indices are back. Four took 7 s.
-Two of those waited 5.9 s for a scan of suppliers on another returned node. A node that has just started has no record of who else has, so it puts nobody on probation. We did not find out why that scan was not declined. `/_ready` is meant to keep clients away meanwhile.
+**What stays.** In that run, once the ports had opened, four queries on other nodes took over 300 ms, and none over 480. All the other slow ones had gone to a returned node, whose ports open after 20 s, half a minute before its join indices are back. Most took under 2 s, and two took 7.6.
+Those two spent 2 and 5 s of their coordinator's own CPU between the scan of orders and the fetch of suppliers, while it was still reading its join indices. We did not find out on what. `/_ready` is meant to keep clients away meanwhile.
+A node that has just started also has no record of who else has, so it puts nobody on probation. Two queries of the replay, which is not hedged, waited 5.9 s for a scan of suppliers on another such node.
 
 **Cost.** A column that one replica is asked for is laid out on all three, unless their numberings are short of room. A large origin's first poll takes three more calls. Three skippable fields are new at level 10.
