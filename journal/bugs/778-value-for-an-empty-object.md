@@ -8,4 +8,6 @@
 
 **The fix.** `DocumentParser.requireObjects` reads the source once more, only in an index that has such an object. That changes what a log entry does, so it begins with wire level 10. Copies are not checked, so that older backups restore.
 
-**Test.** `OneReadingTest.anObjectWithNoFieldsTakesNoValueFromLevelTenOn`.
+At first that refused every value of a `binary` or disabled field too, since the mapping keeps those as objects that take no new fields. A model's independent test of this fix found it (1220).
+
+**Tests.** `OneReadingTest.anObjectWithNoFieldsTakesNoValueFromLevelTenOn` and `aFieldThatIsNotReadTakesAnyValue`.

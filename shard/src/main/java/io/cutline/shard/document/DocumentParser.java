@@ -40,7 +40,9 @@ public final class DocumentParser {
                 : new NewFields(mapping);
         templates = new Templates(paths, newFields == null);
         emptyObjects = mapping.dynamic().keySet().stream()
-                .filter(name -> newFields != null && !name.isEmpty() && !paths.hasAnyWithin(name + '.'))
+                .filter(name -> !name.isEmpty() && !paths.hasAnyWithin(name + '.'))
+                // A field that is binary or disabled is kept in this form too, and takes anything.
+                .filter(name -> mapping.dynamic().get(name) != Mapping.Dynamic.FALSE)
                 .sorted()
                 .toList();
     }

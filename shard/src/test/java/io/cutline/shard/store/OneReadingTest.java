@@ -79,6 +79,14 @@ class OneReadingTest {
         }
     }
 
+    @Test
+    void aFieldThatIsNotReadTakesAnyValue() throws IOException {
+        Map<String, Mapping.Dynamic> strict = Map.of("", Mapping.Dynamic.STRICT, "blob", Mapping.Dynamic.FALSE);
+
+        assertThat(applies(10, new Mapping(List.of(AT), strict, "", 0, 0), create("a", "{'blob': 'aGk='}")))
+                .isTrue();
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void anAmbiguousDateDoesNotFitALateField(boolean isArray) throws IOException {
