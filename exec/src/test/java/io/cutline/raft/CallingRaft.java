@@ -173,7 +173,8 @@ public final class CallingRaft implements RaftHost {
         public CompletableFuture<Boolean> confirmLeadership(long term) {
             return feeds.isEmpty() || term != disk.term
                     ? CompletableFuture.completedFuture(false)
-                    : termChecks.confirm(group, term, new Voters(voters, List.of()), Incumbents.NONE);
+                    : termChecks.confirm(
+                            group, term, new Voters(voters, List.of()), Incumbents.NONE, SETTINGS.electionTimeout());
         }
 
         private void putOffStanding() {
