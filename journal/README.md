@@ -76,6 +76,8 @@ Every entry is listed below by subject, with the earlier or more basic ones firs
 - [A burst of changes to the small side](bursts.md)
 - [Ten times the keys](ten-times-the-keys.md)
 - [Who gets room for a join index](join-index-room.md)
+- [Columns without room](columns-without-room.md)
+- [Warming the new index before an alias moves](warming-for-an-alias.md)
 - [Scanning the join index for less](join-index-scan.md)
 - [Saving join indices](join-index-files.md)
 - [What changes between two sets of replicas and sixteen](sixteen-sets.md)
@@ -95,6 +97,7 @@ Every entry is listed below by subject, with the earlier or more basic ones firs
 - [Prepared plans and programs](prepared-programs.md)
 - [One scheduler, and admission at the door](scheduler.md)
 - [A share of the cores for each team](team-shares.md)
+- [A request passes one door, once](one-door.md)
 - [A reload yields to dashboards](writer-shares.md)
 - [Why crowded nodes fell behind](crowded-nodes.md)
 - [Batches bounded in bytes](bounded-batches.md). *Partly reversed: its budgets got a parent in [memory-pool](memory-pool.md).*
@@ -223,6 +226,7 @@ Every entry is listed below by subject, with the earlier or more basic ones firs
 - [The whole of Harborline, with three replicas](the-whole.md)
 - [The whole, with the layout by classes](the-whole-by-classes.md)
 - [The whole, two builds in turn](the-whole-in-turn.md)
+- [A quarter of Harborline, after the fixes of memory and of returning nodes](a-quarter-after-the-fixes.md)
 - [Where the time goes](where-the-time-goes.md)
 - [`standard` got slower](standard-after-the-new-layout.md)
 - [Where a join's time goes on the reference set-up](a-join-on-the-reference.md)

@@ -55,6 +55,8 @@ A node may return with an old disk, an empty one or a twin. It votes and answers
 - [A wiped replica was told by a snapshot that it was the only voter](snapshot-says-alone.md)
 - [A node that was paused answered without a field that had been added](woken-node-misses-field.md)
 - [A mark that could not be looked up passed for a blank's (296)](../replica-life.md)
+- 1021: [New replicas that misread the log outvoted the right ones](1021-new-replicas-outvote-the-right-one.md)
+- 1020: [Joins stay wrong after a replica that differed has been rebuilt](1020-wrong-joins-outlast-a-rebuild.md)
 
 ## A loss is never silent
 
@@ -129,6 +131,7 @@ Any clock may jump or stop, the monotonic one too.
 - 440: [Two guests of one host vouched for each other's clocks](440-neighbours-stop-together.md)
 - 723: [A jump of two keepers' clocks gave a key two cuts](723-clock-jump-gives-a-key-two-cuts.md)
 - [Two clock faults that cancel can tear a cut (K16)](k16-clock-faults-that-cancel.md)
+- 1000: [Suspended nodes that were most of the voters hid a cut's age](1000-suspended-voters-hide-a-cuts-age.md)
 
 ## A read has one cut, and a name means what it meant then
 
@@ -160,6 +163,7 @@ Every page, retry and second run reads the same numbers, the same indices and th
 - 844: [A restored view read another index](844-restored-view-reads-another-index.md)
 - 883: [A cut key in a comment reached other statements, and a remark failed its query](883-keys-in-comments-reach-other-statements.md)
 - 882: [Under a role's cut key, a transaction still gets 40001 for a moved alias or a new index (the rest of 801)](882-role-key-fails-a-transaction.md)
+- 1002: [A transaction that began near a reshape's switch got 40001](1002-transaction-at-a-switch.md)
 
 ## A node that may be behind asks before it describes or denies
 
@@ -272,6 +276,8 @@ Nothing is dropped or guessed, and what the manual supports works.
 - [The console ran a statement unasked, and showed rows under the wrong heading (N9, N15, N16)](n9-console-acts-or-shows-unasked.md)
 - [`load` exited with 0 and did less than the file said (N10, N11, N13)](n10-load-succeeds-with-less-than-the-file.md)
 - [Changes and waits were acknowledged and not made](317-acknowledged-and-not-made.md)
+- 777: [Six faults of the console and the demo](777-console-and-demo.md)
+- 778: [A strict index took a number for an object with no fields](778-value-for-an-empty-object.md)
 
 ## A write is refused before it is logged, or not at all
 
@@ -311,6 +317,10 @@ A snapshot, backup, restore or import outlasts passing faults, and nobody reads 
 - 747: [Busy documents kept the feed from other shards' changes](747-busy-documents-starved-the-feed.md)
 - 748: [With 16 named feeds a reshape never copied](748-named-feeds-stopped-a-reshape.md)
 - 842: [A backup failed if a reshape to fewer shards switched as it began](842-backup-fails-at-a-switch.md)
+- 1120: [A backup lacked deletes if a reshape switched and reverted within it](1120-backup-takes-another-indexs-tombstones.md)
+- 1121: [A reshape that changed an option compared none of that field's values](1121-a-new-option-excused-every-change.md)
+- 1122: [A view whose index was gone made every restore exit with 1](1122-an-orphaned-view-failed-every-restore.md)
+- [`adopt` vouched for an old side once its index's deletion was forgotten (J3)](j3-adopt-vouches-for-a-forgotten-side.md)
 
 ## Memory is charged before it is taken
 
@@ -345,7 +355,7 @@ Whatever a client can make large or many is charged to the memory pool.
 - 900: [`_mget`s of missing indices with long names ended the node](900-mget-keeps-unknown-names.md)
 - 901: [Two dashboards that take turns drop the only join index](901-two-dashboards-drop-the-join-index.md)
 - 902: [On busy cores, half-sent requests hold up whole ones](902-half-sent-requests-hold-up-whole-ones.md)
-- 903: [At real size, a node that returns stalls other nodes' joins (open)](903-a-returning-origin-stalls-joins.md)
+- 903: [At real size, a node that returns stalls other nodes' joins](903-a-returning-origin-stalls-joins.md)
 - 950: [Bulks that arrived slowly got 429, with no flood](950-slow-senders-get-429.md)
 - 930: [After ten quiet minutes, a few queries took the main join index apart](930-a-quiet-spell-costs-the-join-index.md)
 - 931: [On a full heap, every charge of a query sorted all cached columns](931-every-charge-sorts-the-columns.md)
@@ -358,6 +368,14 @@ Whatever a client can make large or many is charged to the memory pool.
 - [A join on many keys ended its node](wide-self-join.md)
 - [K26 and K33: what sessions keep could leave queries no memory](k26-statements-fill-the-memory.md)
 - [A held cut was lost in restarts, or ended its node](k65-held-cuts.md)
+- 1040: [A few dozen `GET /_mapping` at once ended a node](1040-listings-end-a-node.md)
+- 1042: [A join with a nested table needed a whole document's rows in memory](1042-a-page-held-a-whole-document.md)
+- 1043: [Beside many wide indices, drivers cannot list one table's columns](1043-catalog-of-wide-indices.md)
+- 1140: [Small join indices were built and dropped again and again](1140-small-projections-rebuilt-in-turn.md)
+- 1141: [Ending a reshape after a pause in the joins dropped the join index](1141-shared-rows-went-with-their-origin.md)
+- 1142: [A restarted node with no saved rows stayed `waiting` until joins came](1142-a-restored-index-waited-for-joins.md)
+- 1143: [One very busy key denied running sums to a whole join index](1143-a-busy-key-denied-running-sums.md)
+- [A burst of changes to the small side got joins refused (J19)](j19-a-burst-got-joins-refused.md)
 
 ## Work can be stopped, and overload is refused at the door
 
@@ -395,6 +413,11 @@ No statement, flood or cold node may cost other clients their answers.
 - 750: [After a restart of all nodes, the usual load was refused](750-restart-refuses-the-usual-load.md)
 - 756: [A flood of `_mget` was never refused](756-floods-of-mgets.md)
 - 758: [Fresh nodes collapsed in a flood of writes](758-floods-of-writes-on-fresh-nodes.md)
+- 754: [A flood from many teams piled up behind the door](754-floods-from-many-teams.md)
+- 755: [Statements were planned in front of the door](755-planning-before-the-door.md)
+- 757: [A request of several queries was refused after some had run](757-requests-refused-halfway.md)
+- 1180: [Writers that wait for each answer also waited for company](1180-waiting-writers-wait-for-company.md)
+- 1181: [`_mget`s were refused after a fault](1181-mgets-refused-after-a-fault.md)
 
 ## A client costs little, and learns nothing, beyond its rights
 
@@ -406,6 +429,7 @@ No statement, flood or cold node may cost other clients their answers.
 - [Any user could push changes out of the audit log, and a full disk lost them](k27-audit-log-loses-changes.md)
 - [A stranger's wrong passwords held up first logins](k28-guesses-hold-up-logins.md)
 - [K29: secrets lie in clear, and a node's key cannot be revoked](k29-secrets-in-clear.md)
+- 1100: [One user could take all cut keys](1100-one-user-takes-all-cut-keys.md)
 
 ## A change of voters or addresses keeps a majority
 
@@ -417,6 +441,9 @@ One more failure at any step of a change must leave the group able to elect a le
 - 38: [Voters that all restarted at new addresses never elected a leader](38-new-addresses.md)
 - [A few faults during a change of voters left a group with no leader](k37-no-leader-in-a-change-of-voters.md)
 - [Stalls and errors that were seen once](k38-k39-k58-seen-once.md)
+- 760: [A change of the metadata's voters stopped keyed queries](760-new-voter-stops-keyed-queries.md)
+- 1101: [A deletion never ended while the metadata changed leaders](1101-deletion-waits-afresh.md)
+- 761: [Voters that were all slow elected no leader](761-no-leader-among-slow-voters.md)
 
 ## One bad disk holds up only itself
 
