@@ -15,7 +15,7 @@ Its vote is not shown, the keeper says that it cannot vote on that key, and it a
 **The cost.** If most keepers were paused together, a key that was open then waits out the rest of its window.
 
 **The rest.** A clock that ran fast, or jumped by under a second, still shortened a window. A vote now binds until every keeper that answers has shown by its own clock that the window has passed (`SlowestClock`).
-The median would not do: two fast clocks beside a right one look like two right ones beside a slow one. So a keeper whose clock runs slow lengthens windows, until their statements fail for `max_staleness`. A window also ends up to 0.25 s late.
+The median would not do: two fast clocks beside a right one look like two right ones beside a slow one. So a keeper whose clock runs slow lengthens windows, but [only as far as a busy key may](1200-one-slow-clock-fails-keyed-queries.md). A window also ends up to 0.25 s late.
 `whileOneKeepersClockIsRight…` tests it.
 
-**Left.** If every keeper in reach runs fast, they see just what they would if more time had passed (`expectedToFailNorIfAllRunFastTogether`). Until `finish-upgrade` each goes by its own clock.
+**Left.** Most keepers' clocks may gain more than a window's overtime: twice its length, 10 s at most, and 3 s for the longest (`expectedToFailNorDoTwo…`). And if every keeper in reach runs fast, they see just what they would if more time had passed (`expectedToFailNorIfAllRunFastTogether`). Until `finish-upgrade` each goes by its own clock.

@@ -40,12 +40,16 @@ record WriteTargets(MetadataView catalog, Documents documents, Admin admin, Temp
     IndexInfo resolve(WriteRequest request, String name, Predicate<String> mayCreate) {
         request.caller().require(Right.WRITE, name);
         IndexNames.requireOne(name);
+        ClusterState before = catalog.state();
         IndexInfo index;
         try {
             index = documents.resolveForWrites(name).join();
         } catch (CompletionException e) {
-            if (request.restore().isMade()
-                    || !bringAbout(request, name, CutlineException.of(e).code(), mayCreate)) {
+            ErrorCode failure = CutlineException.of(e).code();
+            // Then it is an alias that this node cannot be sure of, and no wait for its index would help.
+            boolean wasOpen = failure == ErrorCode.UNAVAILABLE
+                    && before.writeIndexOf(name).filter(IndexInfo::open).isPresent();
+            if (wasOpen || request.restore().isMade() || !bringAbout(request, name, failure, mayCreate)) {
                 throw e;
             }
             index = documents.resolveForWrites(name).join();

@@ -46,12 +46,13 @@ class SecondClockTest {
     private final List<String> voters = new ArrayList<>();
     private final Transport transport = new Stamping();
     private Duration wallStep = Duration.ZERO;
+    private Duration timeOfALook = Duration.ZERO;
     private int probes;
     private final SecondClock clock = new SecondClock(
             new PeerHealth(transport, a),
             a,
             () -> Instant.EPOCH.plusNanos(a.nanoTime()).plus(wallStep),
-            () -> new ClusterState(1, nodes, Map.of(), GroupInfo.unstarted(new UUID(0, 0), 0, 0, voters)));
+            this::lookAtTheState);
 
     private final class Stamping implements Transport {
         @Override
@@ -564,6 +565,27 @@ class SecondClockTest {
         }
 
         assertThat(lostBeforeAWrite(before, PATIENCE)).isZero();
+    }
+
+    /** Each look at the state takes a while here, as on a busy machine. */
+    @Test
+    void noWaiterIsLostWhoseGraceEndsWhileItIsTested() {
+        growAroundAHost(5, 2).forEach(far -> node(far).pause());
+        sim.run(PATIENCE);
+        timeOfALook = Duration.ofNanos(20_000);
+        List<CompletableFuture<?>> replies = new ArrayList<>();
+        for (int i = 0; i < 100; i++) {
+            replies.add(clock.catchUpWith(a.nanoTime(), true));
+            sim.run(Duration.ofMillis(7));
+        }
+        sim.run(PATIENCE);
+
+        assertThat(replies).allMatch(CompletableFuture::isDone);
+    }
+
+    private ClusterState lookAtTheState() {
+        a.clock().jump(timeOfALook);
+        return new ClusterState(1, nodes, Map.of(), GroupInfo.unstarted(new UUID(0, 0), 0, 0, voters));
     }
 
     private static List<IndexInfo> indexOn(String... members) {

@@ -4,6 +4,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.wire.Since;
+import io.cutline.core.wire.WireLevel;
 import io.cutline.sql.session.CutKeyKeeper.Vote;
 import io.cutline.sql.session.SlowestClock.Time;
 import java.time.Duration;
@@ -51,7 +52,10 @@ final class CutKeyVotes {
     @Since(10)
     record Copy(List<Passed> windows, Map<Long, Long> lastCuts, long leastCut) {}
 
-    /** Its last two are by {@link Time#awakeNanos}. */
+    /**
+     * @param endNanos by {@link Time#awakeNanos}, as is the next
+     * @param lifeEndNanos by {@link Time#ownNanos}. A peer's slow clock can hold a window open no longer than a busy key can
+     */
     private record Window(
             long user,
             long cutId,
@@ -59,13 +63,14 @@ final class CutKeyVotes {
             long openedNanos,
             long usedNanos,
             long endNanos,
-            long doubtEndNanos) {
+            long doubtEndNanos,
+            long lifeEndNanos) {
         boolean bindsAt(Time now) {
-            return now.sureNanos() < endNanos || isDisputedAt(now);
+            return (now.sureNanos() < endNanos && now.ownNanos() < lifeEndNanos) || isDisputedAt(now);
         }
 
         boolean isDisputedAt(Time now) {
-            return now.sureNanos() < doubtEndNanos;
+            return now.sureNanos() < doubtEndNanos && now.ownNanos() < lifeEndNanos;
         }
 
         /** After its time it closes at a pause. The pause that it waits for shrinks, so that it tends to find the longest. */
@@ -73,11 +78,12 @@ final class CutKeyVotes {
             double overtime = (double) (now.nanos() - openedNanos - length.toNanos());
             double mostOvertime = (double) lifeOf(length).minus(length).toNanos();
             return !isDisputedAt(now)
+                    && now.ownNanos() < lifeEndNanos
                     && (overtime < 0 || now.nanos() - usedNanos < QUIET.toNanos() * (1 - overtime / mostOvertime));
         }
 
         Window usedAt(Time now) {
-            return new Window(user, cutId, length, openedNanos, now.nanos(), endNanos, doubtEndNanos);
+            return new Window(user, cutId, length, openedNanos, now.nanos(), endNanos, doubtEndNanos, lifeEndNanos);
         }
 
         Vote voteAt(Time now) {
@@ -98,7 +104,8 @@ final class CutKeyVotes {
                     openedNanos,
                     other.cutId == cutId ? Math.max(usedNanos, other.usedNanos) : usedNanos,
                     endNanos,
-                    Math.max(disputedNanos, Math.max(doubtEndNanos, other.doubtEndNanos)));
+                    Math.max(disputedNanos, Math.max(doubtEndNanos, other.doubtEndNanos)),
+                    Math.max(lifeEndNanos, other.lifeEndNanos));
         }
     }
 
@@ -123,7 +130,9 @@ final class CutKeyVotes {
                 || (last.cutId() < vote.cutId()
                         ? !last.bindsAt(now)
                         : last.cutId() == vote.cutId() && !last.isOpenAt(now) && !last.isDisputedAt(now));
-        if (!isFree || vote.cutId() < Math.max(leastCut, lastCuts.getOrDefault(key, 0L))) {
+        if (!isFree
+                || wouldRevive(key, vote, now)
+                || vote.cutId() < Math.max(leastCut, lastCuts.getOrDefault(key, 0L))) {
             return;
         } else if (last == null && users.count(user) >= MOST_WINDOWS - windows.size()) {
             throw ErrorCode.OVERLOADED.error(
@@ -141,7 +150,16 @@ final class CutKeyVotes {
                         now.nanos() - openForNanos,
                         now.nanos(),
                         last == null ? endNanos : Math.max(endNanos, last.endNanos()),
-                        Long.MIN_VALUE));
+                        Long.MIN_VALUE,
+                        Math.max(
+                                now.ownNanos() - openForNanos + lifeOf(length).toNanos(),
+                                last == null ? Long.MIN_VALUE : last.lifeEndNanos())));
+    }
+
+    /** Whether it is another keeper's vote for a window that has run out here. Statements of earlier builds would insist on it. */
+    private boolean wouldRevive(long key, Vote vote, Time now) {
+        long lastCut = windows.containsKey(key) ? windows.get(key).cutId() : lastCuts.getOrDefault(key, Long.MIN_VALUE);
+        return vote.openForMillis() > 0 && vote.cutId() == lastCut && !isBound(key, now) && WireLevel.allows(10);
     }
 
     /** The vote of the key's open window, which this use keeps open. */
@@ -216,7 +234,10 @@ final class CutKeyVotes {
                     then.nanos() - passed.openForNanos(),
                     then.nanos() - passed.idleForNanos(),
                     then.awakeNanos() + passed.bindsForNanos(),
-                    passed.doubtForNanos() > 0 ? then.awakeNanos() + passed.doubtForNanos() : Long.MIN_VALUE);
+                    passed.doubtForNanos() > 0 ? then.awakeNanos() + passed.doubtForNanos() : Long.MIN_VALUE,
+                    then.ownNanos()
+                            - passed.openForNanos()
+                            + lifeOf(Duration.ofNanos(passed.lengthNanos())).toNanos());
             Window own = windows.get(passed.key());
             put(passed.key(), own == null ? theirs : own.with(theirs));
         }
@@ -229,7 +250,8 @@ final class CutKeyVotes {
                         then.nanos(),
                         then.nanos(),
                         then.sureNanos(),
-                        Long.MIN_VALUE))
+                        Long.MIN_VALUE,
+                        then.ownNanos()))
                 : window);
     }
 }

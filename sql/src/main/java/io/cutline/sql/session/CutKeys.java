@@ -75,6 +75,7 @@ public final class CutKeys {
                 key,
                 Hashing.murmur3_128().hashUnencodedChars(user).asLong(),
                 new Vote(proposedId, window.toMillis(), 0),
+                0,
                 newestId,
                 scheduler.nanoTime() + window.plus(GIVE_UP_AFTER).toNanos(),
                 new CompletableFuture<>());
@@ -82,11 +83,18 @@ public final class CutKeys {
         return attempt.outcome();
     }
 
+    /** @param closedCut of a vote that one keeper still shows, though others have seen its window run out */
     private record Attempt(
-            long key, long user, Vote own, LongSupplier newestId, long deadlineNanos, CompletableFuture<Long> outcome) {
-        Attempt renewed() {
+            long key,
+            long user,
+            Vote own,
+            long closedCut,
+            LongSupplier newestId,
+            long deadlineNanos,
+            CompletableFuture<Long> outcome) {
+        Attempt renewed(long closed) {
             Vote newest = new Vote(Math.max(own.cutId(), newestId.getAsLong()), own.windowMillis(), 0);
-            return new Attempt(key, user, newest, newestId, deadlineNanos, outcome);
+            return new Attempt(key, user, newest, Math.max(closedCut, closed), newestId, deadlineNanos, outcome);
         }
     }
 
@@ -100,11 +108,24 @@ public final class CutKeys {
                         : voteToSpread(look, attempt)
                                 .thenCompose(vote -> vote.map(each -> spread(each, look, attempt))
                                         .orElseGet(() -> CompletableFuture.completedFuture(look))))
-                .whenComplete((poll, failure) ->
-                        conclude(attempt, failure == null ? poll.chosen() : Optional.empty(), failure));
+                .whenComplete((poll, failure) -> conclude(
+                        attempt,
+                        failure == null ? poll.chosen() : Optional.empty(),
+                        failure == null ? closedCutIn(poll, attempt) : 0,
+                        failure));
     }
 
-    private void conclude(Attempt attempt, Optional<Long> chosen, Throwable failure) {
+    /** The cut of a vote that some keeper could have taken up, and has not. Otherwise 0. */
+    private static long closedCutIn(Poll poll, Attempt attempt) {
+        long unmoved = poll.ableToCast(attempt.own()).values().stream()
+                .filter(answer -> answer.vote().isEmpty())
+                .count();
+        return unmoved > 0 && !poll.isMost(poll.votes().size())
+                ? poll.votes().stream().mapToLong(Vote::cutId).max().orElse(0)
+                : 0;
+    }
+
+    private void conclude(Attempt attempt, Optional<Long> chosen, long closedCut, Throwable failure) {
         if (chosen.isPresent()) {
             attempt.outcome().complete(chosen.get());
         } else if (failure != null
@@ -118,16 +139,21 @@ public final class CutKeys {
                             keepers.get().names(),
                             " to agree on a cut, and they do not"));
         } else if (!attempt.outcome().isDone()) {
-            scheduler.schedule(RETRY_AFTER, () -> tryToAgree(attempt.renewed()));
+            scheduler.schedule(RETRY_AFTER, () -> tryToAgree(attempt.renewed(closedCut)));
         }
     }
 
     /** One that has been cast, or else what one keeper makes of this statement's. Statements that race mostly ask the same one. */
     private CompletableFuture<Optional<Vote>> voteToSpread(Poll look, Attempt attempt) {
         Map<String, Answer> able = look.ableToCast(attempt.own());
-        Optional<Vote> cast = look.votes().stream().max(Comparator.comparingLong(Vote::cutId));
+        Optional<Vote> cast = look.votes().stream()
+                .filter(vote -> vote.cutId() > attempt.closedCut())
+                .max(Comparator.comparingLong(Vote::cutId))
+                // It must not pass for a new one, even if its keeper's clock stands still.
+                .map(vote -> new Vote(vote.cutId(), vote.windowMillis(), Math.max(1, vote.openForMillis())));
         return able.entrySet().stream()
                 .filter(_ -> cast.isEmpty() && look.isMost(able.size()))
+                .filter(each -> each.getValue().vote().isEmpty())
                 .findFirst()
                 .map(first -> propose(first.getKey(), first.getValue(), attempt.own(), attempt)
                         .thenApply(Answer::vote))

@@ -16,13 +16,14 @@ final class SlowestClock {
     private static final long LEAST_GAIN_NANOS = Duration.ofMillis(10).toNanos();
 
     /**
-     * Three readings of one moment, all without the gains that are known.
+     * Readings of one moment. The first three are without the gains that are known.
      *
      * @param nanos with leaps, which may have been pauses
      * @param awakeNanos without them
      * @param sureNanos the last that every peer in reach has confirmed, of those without leaps
+     * @param ownNanos without leaps, but with the gains
      */
-    record Time(long nanos, long awakeNanos, long sureNanos) {}
+    record Time(long nanos, long awakeNanos, long sureNanos, long ownNanos) {}
 
     /** @param leadNanos its clock was at least so far ahead of the awake one */
     private record Compared(long process, long leadNanos, long askedNanos) {}
@@ -40,7 +41,8 @@ final class SlowestClock {
     Time now() {
         long awakeNanos = awakeClock.nanoTime();
         long sureNanos = peers.values().stream().mapToLong(Compared::askedNanos).reduce(awakeNanos, Math::min);
-        return new Time(scheduler.nanoTime() - gainedNanos, awakeNanos - gainedNanos, sureNanos - gainedNanos);
+        return new Time(
+                scheduler.nanoTime() - gainedNanos, awakeNanos - gainedNanos, sureNanos - gainedNanos, awakeNanos);
     }
 
     /** To be read before a peer is asked for its clock. */

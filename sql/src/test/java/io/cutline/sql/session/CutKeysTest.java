@@ -21,6 +21,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Statements on any node agree on a key's cut, in simulated time. */
@@ -308,15 +309,15 @@ class CutKeysTest {
     }
 
     @Test
-    void whileOneKeepersClockIsRightNoRateOfTheOthersShortensAWindow() {
+    void whileOneKeepersClockIsRightOthersThatGainUpToItsOvertimeDoNotShortenAWindow() {
         Seeds.run(100, 100, seed -> {
             World world = new World(seed);
             long endNanos = world.simulation.nowNanos() + WINDOW.toNanos() * 99 / 100;
             List<Long> cuts = new ArrayList<>(List.of(world.read("d", 1)));
             while (world.simulation.nowNanos() < endNanos) {
                 SimClock wild = world.node(world.anyOf(List.of("a", "b"))).clock();
-                wild.runAt(1 + world.random.nextInt(4));
-                wild.jump(Duration.ofMillis(world.random.nextInt(2) * 700L));
+                wild.runAt(1 + world.random.nextInt(2));
+                wild.jump(Duration.ofMillis(world.random.nextInt(2) * 250L));
                 world.ask(world.anyOf(NODES), 1).thenAccept(cut -> {
                     if (world.simulation.nowNanos() < endNanos) {
                         cuts.add(cut);
@@ -328,6 +329,34 @@ class CutKeysTest {
             world.simulation.run(WINDOW.multipliedBy(3));
             assertThat(world.read("d", 1)).isGreaterThan(1);
         });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"a, 5, 0.1", "c, 5, 0", "a, 25, 0.1", "b, 25, 0.5"})
+    void oneKeepersSlowClockKeepsNoCutBeyondItsWindowsLife(String slow, int seconds, double rate) {
+        World world = new World(1, CutKeys.LONGEST_WINDOW);
+        Duration window = Duration.ofSeconds(seconds);
+        world.node(slow).clock().runAt(rate);
+        for (int turn = 0; turn < 400; turn++) {
+            CompletableFuture<Long> cut =
+                    world.keys.get("d").agree("ana", 1, window, ++world.newestCut, () -> world.newestCut);
+            world.simulation.run(Duration.ofMillis(250));
+
+            assertThat(cut).isCompleted();
+            assertThat(Duration.ofMillis(250 * (world.newestCut - cut.join())))
+                    .isLessThanOrEqualTo(CutKeyVotes.lifeOf(window));
+        }
+    }
+
+    /** The keepers see just what they would beside one slow clock, which must not make a key's cut too old. */
+    @Test
+    void expectedToFailNorDoTwoThatGainMore() {
+        World world = new World(1);
+        world.read("d", 1);
+        List.of("a", "b").forEach(keeper -> world.node(keeper).clock().runAt(5));
+        world.simulation.run(Duration.ofSeconds(4));
+
+        assertThat(world.read("d", 1)).isEqualTo(2);
     }
 
     /** With no right clock among them, the keepers see just what they would if more time had passed. */
@@ -376,7 +405,7 @@ class CutKeysTest {
     @Test
     void oneUsersKeysLeaveRoomForAnothers() {
         CutKeyVotes votes = new CutKeyVotes();
-        var now = new SlowestClock.Time(0, 0, 0);
+        var now = new SlowestClock.Time(0, 0, 0, 0);
         var vote = new CutKeyKeeper.Vote(1, WINDOW.toMillis(), 0);
         LongStream.range(0, CutKeyVotes.MOST_WINDOWS / 2).forEach(key -> votes.cast(key, 1, vote, now));
 
@@ -387,7 +416,7 @@ class CutKeysTest {
         assertThat(votes.use(-2, now)).contains(vote);
 
         long later = WINDOW.multipliedBy(2).toNanos();
-        var then = new SlowestClock.Time(later, later, later);
+        var then = new SlowestClock.Time(later, later, later, later);
         votes.dropClosed(then);
         votes.cast(-1, 1, vote, then);
         assertThat(votes.use(-1, then)).contains(vote);
