@@ -44,7 +44,7 @@ final class IndexJoinTask extends NumbersTask {
     /** False once the steps have reached the query's LIMIT. */
     private boolean wanted = true;
 
-    /** Whether the result for some classes did not fit in a page. They cannot be divided, on this replica or any other. */
+    /** Whether the result for some classes did not fit in a page, or the pairs were too many. No other replica would do better. */
     private boolean tooLarge;
 
     IndexJoinTask(
@@ -118,6 +118,11 @@ final class IndexJoinTask extends NumbersTask {
                 }
             }
             visited += run.visited();
+            if (run.hasTooManyPairs()) {
+                held.close();
+                tooLarge = true;
+                return Optional.empty();
+            }
             if (!run.overflowed()) {
                 long size = add(run.finish());
                 held.close();

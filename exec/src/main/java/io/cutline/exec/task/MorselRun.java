@@ -58,6 +58,7 @@ final class MorselRun {
     private final Deque<Lane> lanes = new ConcurrentLinkedDeque<>();
 
     private volatile boolean overflowed;
+    private volatile boolean hasTooManyPairs;
     private volatile boolean wanted = true;
 
     MorselRun(OpenFragment fragment, Morsels morsels, Context context, Memory reading, long pageBytes) {
@@ -101,7 +102,7 @@ final class MorselRun {
 
     private void takeNext() {
         int morsel = next.getAndIncrement();
-        if (wanted && !overflowed) {
+        if (wanted && !overflowed && !hasTooManyPairs) {
             Lane lane = Objects.requireNonNullElseGet(lanes.pollLast(), Lane::new);
             lane.take(morsel);
             lanes.addLast(lane);
@@ -121,7 +122,7 @@ final class MorselRun {
             if (matched != null) {
                 visited.add(morsels.mark(morsel, matched, context.account(held)));
                 held.set(0);
-            } else if (aggregate == null || !total(morsel, aggregate)) {
+            } else if ((aggregate == null || !total(morsel, aggregate)) && !hasTooManyPairs) {
                 scan(morsel);
             }
         }
@@ -136,7 +137,9 @@ final class MorselRun {
             Batch found = totaller == null
                     ? null
                     : totaller.total(morsel, above).map(aggregate::states).orElse(null);
-            if (found == null) {
+            if (found == null && totaller != null && makesTooManyPairs(aggregate)) {
+                hasTooManyPairs = true;
+            } else if (found == null) {
                 totals = null;
             } else if (largest.isPresent()) {
                 addSums(List.of(found));
@@ -148,6 +151,13 @@ final class MorselRun {
                 noteEnd(states);
             }
             return found != null;
+        }
+
+        /** The one that gave up is of no more use. */
+        private boolean makesTooManyPairs(ScanAggregate aggregate) {
+            return morsels.totaller(aggregate.request(), context.account(held))
+                    .filter(Totaller::makesTooManyPairs)
+                    .isPresent();
         }
 
         private void scan(int morsel) {
@@ -207,6 +217,11 @@ final class MorselRun {
             rows += lane.totaller == null ? 0 : lane.totaller.visited();
         }
         return rows;
+    }
+
+    /** Whether it has given up, since the join index could not total rows that would make very many pairs. */
+    boolean hasTooManyPairs() {
+        return hasTooManyPairs;
     }
 
     boolean overflowed() {

@@ -8,8 +8,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.reflect.Reflection;
 import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.data.Batch;
+import io.cutline.core.data.FieldType;
+import io.cutline.core.data.Mapping;
 import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
+import io.cutline.core.expr.AggregateCall;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.memory.MemoryAccount;
 import io.cutline.exec.Execution;
@@ -32,6 +35,7 @@ import io.cutline.shard.numbering.NumberSet;
 import io.cutline.shard.numbering.Numberings;
 import io.cutline.shard.numbering.Selection;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
@@ -157,6 +161,39 @@ class IndexJoinTest {
                     .isEqualTo(pairs);
             assertThat(String.join("\n", execution.analysis()).contains("joined by a join index"))
                     .isEqualTo(totals);
+        }
+    }
+
+    @Test
+    void aKeyThatIsHotOnBothSidesGoesByKeysOnceItsTotalsOverflow() throws IOException {
+        int sharing = 2_000;
+        long amount = 1L << 50;
+        cluster = new TestCluster(
+                folder,
+                TestCluster.SETTINGS.with(KeyNumbering.AUTO),
+                ProjectionMode.ON,
+                (_, store) -> new Declining(store.joinIndices()));
+        load("suppliers", SUPPLIERS, number -> number < sharing ? 7 : number);
+        var mapping =
+                new Mapping(List.of(Plans.MAPPING.fields().getFirst(), new Mapping.Field("amount", FieldType.LONG)));
+        cluster.create("orders", mapping, 1, 1000);
+        cluster.load(
+                "orders",
+                IntStream.range(0, ORDERS)
+                        .mapToObj(i ->
+                                List.<Object>of("supplier-" + (i % 2 == 0 ? 7 : SUPPLIERS + i) + ".example", amount))
+                        .toList());
+        Plan orders =
+                new Plan.Scan("orders", Lists.map(mapping.fields(), Mapping.Field::column), Expr.TRUE, List.of(0, 1));
+        var sum = new AggregateCall(AggregateCall.Kind.SUM, Type.NUMERIC, List.of(1), false, -1);
+        Plan totals = new Plan.Aggregate(join(Kind.INNER, orders, WANTED_KEYS), List.of(), List.of(Plans.COUNT, sum));
+
+        try (Execution execution = cluster.start("n3", totals)) {
+            assertThat(TestCluster.rows(execution))
+                    .containsExactly(List.of(
+                            (long) sharing * ORDERS / 2,
+                            BigDecimal.valueOf(amount).multiply(BigDecimal.valueOf((long) sharing * ORDERS / 2))));
+            assertThat(String.join("\n", execution.analysis())).contains("went by its keys");
         }
     }
 

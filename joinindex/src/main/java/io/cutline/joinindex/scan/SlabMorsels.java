@@ -156,7 +156,7 @@ final class SlabMorsels implements Morsels {
                 .map(column -> projected.columns().get(query.output().get(column)))
                 .toList();
         var totaller = new SlabTotaller(
-                scans.apply(Optional.empty(), memory), morsels, projected, summed, grouping, by, memory);
+                scans.apply(Optional.empty(), memory), morsels, projected, summed, grouping, by, allRows, memory);
         if (byClasses && allRows >= MANY_ROWS.value() && !askedForSums.getAndSet(true)) {
             totaller.askForSums();
         }

@@ -1,5 +1,6 @@
 package io.cutline.joinindex.scan;
 
+import com.google.common.collect.Iterables;
 import io.cutline.core.data.Batch;
 import io.cutline.core.data.CodedText;
 import io.cutline.core.data.ObjectVector;
@@ -38,6 +39,13 @@ final class SlabTotaller implements Totaller, SlabScan.Matches {
         KEY
     }
 
+    /** So many pairs are given in a few hundredths of a second. */
+    private static final long FEW_PAIRS = 1 << 22;
+
+    /** And so many in the time that a join by keys takes for one row. */
+    private static final int PAIRS_PER_ROW = 16;
+
+    private final long expectedRows;
     private final SlabScan scan;
     private final List<List<SlabScan.Work>> morsels;
     private final Tally tally;
@@ -72,7 +80,9 @@ final class SlabTotaller implements Totaller, SlabScan.Matches {
             List<Stored> summed,
             Grouping grouping,
             int join,
+            long expectedRows,
             MemoryAccount memory) {
+        this.expectedRows = expectedRows;
         this.scan = scan;
         this.morsels = morsels;
         this.projected = projected;
@@ -111,6 +121,21 @@ final class SlabTotaller implements Totaller, SlabScan.Matches {
         return Optional.of(totals.build());
     }
 
+    @Override
+    public boolean makesTooManyPairs() {
+        long[] pairs = {0};
+        for (SlabScan.Work work : Iterables.concat(morsels)) {
+            for (HotKeys.Key key : HotKeys.of(work.wanted()).map(HotKeys::keys).orElse(List.of())) {
+                long members = key.members();
+                scan.find(new SlabScan.Work(work.slab(), key.once()), Probe.Detail.CODES, (_, _, _, count) -> {
+                    pairs[0] += members * count;
+                    return true;
+                });
+            }
+        }
+        return pairs[0] > Math.max(FEW_PAIRS, PAIRS_PER_ROW * expectedRows);
+    }
+
     /** Says that running sums would serve it, if they would. */
     void askForSums() {
         if (sections != null) {
@@ -133,14 +158,12 @@ final class SlabTotaller implements Totaller, SlabScan.Matches {
 
     private boolean totalOnce(SlabView slab, HotKeys.Key key) {
         boolean byOwnTag = grouping == Grouping.TAG && join == 0;
-        long members = 0;
         for (var ofCode : key.membersByCode()) {
             if (byOwnTag && ofCode.key - TagTable.NO_TAG >= MOST_TAGS) {
                 return false;
             }
-            members += ofCode.value;
         }
-        long all = members;
+        long all = key.members();
         ofKey.makeRoom(1);
         into = ofKey;
         boolean fit = scan.find(new SlabScan.Work(slab, key.once()), Probe.Detail.CODES, this);

@@ -19,7 +19,15 @@ public record HotKeys(Wanted rest, List<Key> keys) {
      * @param once seeks its rows for one member, whose code is 0
      * @param membersByCode how many members it has with each code
      */
-    public record Key(Wanted once, IntIntHashMap membersByCode) {}
+    public record Key(Wanted once, IntIntHashMap membersByCode) {
+        public long members() {
+            long members = 0;
+            for (var ofCode : membersByCode) {
+                members += ofCode.value;
+            }
+            return members;
+        }
+    }
 
     /** Empty if there are none. It finds them only as far as the entries are sorted. */
     public static Optional<HotKeys> of(Wanted wanted) {

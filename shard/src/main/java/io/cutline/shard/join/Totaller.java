@@ -28,6 +28,11 @@ public interface Totaller {
      */
     Optional<Batch> total(int morsel, double above);
 
+    /** Whether keys that are hot on both sides make so many pairs that the join is better done by its keys than scanned. It reads their rows. */
+    default boolean makesTooManyPairs() {
+        return false;
+    }
+
     /** How many rows it has looked at in all. */
     long visited();
 }
