@@ -471,11 +471,11 @@ class Faults:
             failed = [status for _, _, ok, status, _ in some if not ok]
             summary = f"{len(failed)} of {len(some)} queries failed {sorted(set(map(str, failed)))} at {percent}% of {capacity:.0f}/s, and the slowest took {max((t1 - t0 for t0, t1, *_ in some), default=0):.1f} s"
             self.now["remark"] = self.now.get("remark", "") + "; " + summary; self.fact(promise, not failed, summary, t)
-    def flood(self, kind, times):
+    def flood(self, kind, times, rounds=3, known=0):
         lab = self.lab; self.everyone(); hosts = [lab.ip(n) for n in lab.nodes]
         if kind != "query": lab.create("flood", 6, {"k": "long", "pad": "keyword"}); lab.create("side", 1, {"k": "long"}); lab.green()
         with concurrent.futures.ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as pool:
-            warm = pool.submit(offer, kind, hosts, None, 25, "warm").result(); capacity = sum(ok for t0, t1, ok, _, _ in warm if 15 <= t1 < 25) / 10; time.sleep(3)
+            warm = pool.submit(offer, kind, hosts, None, 25, "warm").result(); capacity = max(known, sum(ok for t0, t1, ok, _, _ in warm if 15 <= t1 < 25) / 10); time.sleep(3)
             t = now(); results = pool.submit(offer, kind, hosts, capacity * times, 30, "flood").result()
         served = sum(ok for t0, t1, ok, _, _ in results if 15 <= t1 < 30) / 15; odd = [status for _, _, ok, status, _ in results if not ok and status != 429]; slow = percentile([t1 - t0 for t0, t1, *_ in results], .99)
         summary = f"capacity {capacity:.0f}/s, offered {len(results) / 30:.0f}/s, served {served:.0f}/s, p99 to an answer {slow:.1f} s, {len(odd)} of {len(results)} neither served nor refused {sorted(set(map(str, odd)))[:3]}"
@@ -486,9 +486,16 @@ class Faults:
         self.fact("P9", all(q["age"] <= 5000 for q in answered), f"a cut of {max((q['age'] for q in answered), default=0)} ms in the flood", t)
         if kind == "query": self.fact("P9", saved >= .99 * len(pulses), f"{saved} of {len(pulses)} small bulks were saved in a flood of queries", t)
         for r in inside("query", 35, 40) + inside("pulse", 35, 40): self.fact("P9", not r.get("error") and not r.get("errors"), f"over 5 s after the flood: {r.get('error') or r.get('errors')}", r["t0"])
-        if kind == "query": return
-        lab.green(); status, r = lab.sql(0, "SELECT _id FROM flood WHERE k = -1 UNION ALL SELECT _id FROM side", 120, freshness="latest"); there = {row[0] for row in r["rows"]}
-        for *_, (id, status) in warm + results:
+        lab.green()
+        # Nodes get faster as they warm up, so the flood is also held against what they can do afterwards.
+        with concurrent.futures.ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as pool: later = pool.submit(offer, kind, hosts, None, 25, "later").result()
+        after = sum(ok for t0, t1, ok, _, _ in later if 15 <= t1 < 25) / 10; self.now["remark"] += f"; capacity afterwards {after:.0f}/s"
+        if kind != "query": self.find_flood(warm + results + later, t)
+        if max(after, served) > 1.15 * capacity and rounds > 1: return self.flood(kind, times, rounds - 1, max(after, served))
+        self.fact("P9", served >= .7 * after, f"served {served:.0f}/s, and the capacity afterwards was {after:.0f}/s", t)
+    def find_flood(self, results, t):
+        lab = self.lab; lab.green(); status, r = lab.sql(0, "SELECT _id FROM flood WHERE k = -1 UNION ALL SELECT _id FROM side", 120, freshness="latest"); there = {row[0] for row in r["rows"]}
+        for *_, (id, status) in results:
             if 200 <= status < 500: self.fact("W1" if status < 300 else "W2", (id in there) == (status < 300), f"{id} of the flood got {status}, and is {'there' if id in there else 'missing'}", t)
         lab.call(0, "DELETE", "/flood"); lab.call(0, "DELETE", "/side")
 

@@ -88,15 +88,21 @@ class ResendSimulationTest {
 
     @Test
     void writersThatEachWaitForTheirAnswerAreNotKeptWaitingForCompany() {
-        assertThat(roundsOfTwoWriters(100)).isGreaterThan(roundsOfTwoWriters(0) * 9 / 10);
+        assertThat(roundsOfTwoWriters(100, 1)).isGreaterThan(roundsOfTwoWriters(0, 1) * 9 / 10);
     }
 
-    private int roundsOfTwoWriters(int otherGroups) {
+    /** Their nodes cannot tell them from a steady stream. */
+    @Test
+    void expectedToFailNorAreThoseThatLookForTheirAnswerOnlyNowAndThen() {
+        assertThat(roundsOfTwoWriters(100, 30)).isLessThan(roundsOfTwoWriters(0, 30) * 9 / 10);
+    }
+
+    private int roundsOfTwoWriters(int otherGroups, int stepMillis) {
         WriteStory story = new WriteStory(folder, 1, false, List.of(), CROWD);
         story.portion = new Portion(0.5, otherGroups);
         story.write(story.documents, List.of("first"));
         story.sim.run(Duration.ofSeconds(2));
-        for (int millis = 0; millis < 2000; millis++) {
+        for (int millis = 0; millis < 2000; millis += stepMillis) {
             for (Documents writer : List.of(story.documents, story.crowd.getFirst())) {
                 String name = writer.equals(story.documents) ? "a" : "b";
                 if (story.answers.entrySet().stream()
@@ -105,7 +111,7 @@ class ResendSimulationTest {
                     story.write(writer, List.of(name + millis));
                 }
             }
-            story.sim.run(Duration.ofMillis(1));
+            story.sim.run(Duration.ofMillis(stepMillis));
         }
         return story.answers.size();
     }

@@ -135,6 +135,20 @@ class TeamSharesTest {
         });
     }
 
+    /** Each shape gets one heavy query in before it is held back. */
+    @Test
+    void expectedToFailNorDoesOneOfManySuchShapes() {
+        int shapes = 30;
+        SimulatedLoad load = new SimulatedLoad(0);
+        List<Kind> flood = IntStream.range(0, shapes)
+                .boxed()
+                .flatMap(shape -> Stream.of(new Kind(shape, 0.8 / shapes, 10), new Kind(shape, 0.2 / shapes, 2000)))
+                .toList();
+        load.offer(flood, 3 * capacity(flood), ofSeconds(20));
+        load.sim.run(ofSeconds(90));
+        assertThat(millisAt(0.99, load.outcomes)).isGreaterThan(6000);
+    }
+
     @Test
     void aFloodUnderManyNamesIsShedAllTheSame() {
         SimulatedLoad load = new SimulatedLoad(0);
