@@ -6,4 +6,4 @@ Found by a model's independent test of [706](706-suspended-nodes-use-lapsed-leas
 
 **The fix.** An index that was open already is not waited for. The bulk still waits 4 s for the voters.
 
-**The test.** Only the script shows it.
+**The test.** `IngestTest.anAliasThatCannotBeVouchedFor…`, and the script.

@@ -30,7 +30,7 @@ A sender that is late once would still fall back on clocks. That was reasoned th
 A sender notes each write that it gives up with no word from the leader that it has expired, before it tells its client (`GivenUpWrites`). It names that expiry in its reply to each cut's gate.
 The assembler passes it on with the question, and the leader moves its own time on to it before it answers. The write is then refused if it comes, and if it is in the log, the leader vouches for no cut until it is decided.
 
-- A later write B is sent after the client was told, so a cut that has B closed its gates after the note, or at least the gate of B's leader. A sender that had closed its own before is a round late, which takes a suspension that ends within that round.
+- A later write B is sent after the client was told, and so after the note. Only a round that had closed the sender's gate before that, and closes B's after B, misses it. The suspension must then end within that round.
 - The leader does the judging. Had the assembler withheld the group's cuts until the sender heard from the leader, one sender with a broken link could have stopped them.
 - A group is named for as long as it is silent, and for 20 rounds more. It costs nothing while nothing fails.
 

@@ -11,6 +11,7 @@ import io.cutline.core.access.Caller;
 import io.cutline.core.access.Rights;
 import io.cutline.core.data.Mapping;
 import io.cutline.metadata.Admin;
+import io.cutline.metadata.AliasWrites;
 import io.cutline.metadata.ClientPresence;
 import io.cutline.metadata.ClusterState;
 import io.cutline.metadata.GroupInfo;
@@ -36,13 +37,14 @@ import org.junit.jupiter.api.Test;
 /** Writes that come by no protocol, to an index that maps new fields. */
 class IngestTest {
     private static final IndexInfo INDEX = new IndexInfo(
-            "logs",
-            new UUID(0, 0),
-            0,
-            true,
-            new IndexSettings(1, 0, 1),
-            new Mapping(List.of(), Map.of("", Mapping.Dynamic.TRUE), "", 0, 0),
-            List.of(new GroupInfo(new UUID(1, 0), 0, 1, List.of("a"), List.of("a"))));
+                    "logs",
+                    new UUID(0, 0),
+                    0,
+                    true,
+                    new IndexSettings(1, 0, 1),
+                    new Mapping(List.of(), Map.of("", Mapping.Dynamic.TRUE), "", 0, 0),
+                    List.of(new GroupInfo(new UUID(1, 0), 0, 1, List.of("a"), List.of("a"))))
+            .withAliases(Map.of("current", AliasWrites.IF_ALONE), 1);
     private static final WriteResult SAVED = new WriteResult.Applied(WriteResult.Effect.CREATED, new Version(0, 1, 1));
 
     private final ClientPresence client = new ClientPresence(() -> CompletableFuture.completedFuture(true));
@@ -62,6 +64,11 @@ class IngestTest {
             @Override
             public CompletableFuture<ClusterState> sync() {
                 return CompletableFuture.completedFuture(state);
+            }
+
+            @Override
+            public CompletableFuture<ClusterState> surelyLeased() {
+                return CompletableFuture.failedFuture(ErrorCode.UNAVAILABLE.error("too few voters"));
             }
         };
         SimNode node = new Simulation(1).start("node");
@@ -98,6 +105,17 @@ class IngestTest {
         assertThat(List.of(outcomes.getFirst(), outcomes.getLast()))
                 .map(outcome -> ((WriteOutcome.NoIndex) outcome).failure().code())
                 .containsExactly(ErrorCode.INDEX_NOT_FOUND, ErrorCode.BAD_REQUEST);
+    }
+
+    @Test
+    void anAliasThatCannotBeVouchedForIsRefusedWithNoWaitForItsIndex() {
+        mapped.completeExceptionally(ErrorCode.UNAVAILABLE.error("its index was waited for"));
+
+        List<WriteOutcome> outcomes = bulk(request, write("current", "a", "{}"), write("logs", "b", "{}"));
+
+        assertThat(((WriteOutcome.NoIndex) outcomes.getFirst()).failure().toString())
+                .contains("too few voters");
+        assertThat(outcomes.getLast()).isEqualTo(new WriteOutcome.InIndex(INDEX, SAVED));
     }
 
     @Test
