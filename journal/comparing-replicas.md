@@ -39,7 +39,7 @@ Only the last was built.
 
 ## What shows it
 
-- `DivergedReplicaTest` plants `misread-on-one-node`, by which one node parses 777 as 778 with the same numbers and sources. That replica is rebuilt once, its files are kept, health names it, and the sum is right. The test takes 42 s.
+- `DivergedReplicaTest` plants `misread-on-one-node`, by which one node parses 777 as 778 with the same numbers and sources. That replica is rebuilt once, its files are kept, health names it, and the sum is right. It fails with the comparison turned off. The test takes 42 s.
 - `ReplicaDigestsTest` has replicas commit, restart and install snapshots at random, over entries of mixed levels. `ConsistencyCheckTest` has the verdicts.
 - The fault check passed with no alarm through `kill`, `empty-disk`, `kill-all` and `old-disk`, beside external versions and restores (seed 702, once). Another run, which also had reshapes, was too much for its three cores and was ended in its second fault. It had logged 1,999 verdicts, and all agreed.
 - The planted `skip-log-on-start` parts replicas too, so it now turns the comparison off. It is the fault check that must catch it.

@@ -31,3 +31,4 @@ The log has no outcomes, so a write that a lost document had refused took effect
 
 **Left.** Each of these takes a second fault, or an earlier build. A note may itself be damaged, or find the disk full. A follower has none for the entries that it had yet to apply.
 What was damaged before this version first opened it has neither notes nor a spare.
+`salvage_without_its_notes_applies_a_refused_write.py` shows the first. No fix was tried: with both the document and the note gone, nothing on that disk says that the write was refused, and to drop each write in doubt loses confirmed ones.

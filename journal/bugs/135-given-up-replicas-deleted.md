@@ -15,3 +15,4 @@ Nothing showed what was in `forgotten/`, or could read it (K11). Health now name
 **Cost.** A deletion reads the log, and waits up to 10 s for peers to apply theirs. More replicas may be kept.
 
 **Left.** The metadata's replicas are still compared by length, and a damaged log only up to its flaw and by its commit mark.
+`PeerReportsTest.expectedToFail…` shows that decision. It was not staged on nodes, and no fix was built. To keep each such replica would fill `forgotten/` after every ordinary flaw. The next thing to try is to read past the flaw, as a salvage does.

@@ -21,3 +21,6 @@ Looking before each attempt alone would not do: one that is sent into a broken l
 **The cost.** One more poll for each request, and a call to the metadata's leader for each change. Neither was measured. A node whose round trip to that leader takes over 3 s makes no change, where it made it and answered 503.
 
 **What is left.** Nothing shows that a client has gone while its connection stays open, or while its node has stopped reading a large body. A write that was sent to its leader while its client was there may still arrive within that time, and an override goes on to its end.
+
+**The override** was staged (`override_outlives_its_client.py`). By reading, `acceptDataLoss` takes its second step outside its client's scope. That was left, and no fix was built: it waits up to 63 s, longer than many clients and proxies do, and for those it would then never end at the first try.
+It still gives up only nodes that are down, keeps their files, and is called off if one returns.

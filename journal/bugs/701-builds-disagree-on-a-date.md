@@ -41,4 +41,5 @@ From level 10 on [replicas are compared](../comparing-replicas.md), so one that 
 | A restart forgot after which entry a replica had differed, and how often. Its blank was then filled at once, from the log | The mark on disk and the copies in `forgotten/` tell both. Each peer must have a checkpoint from as far as it had got at the restart. That is asked only once peers have answered | `ConsistencyCheckTest.aRestartForgets…`, and `DivergedReplicaTest`, which now kills that node |
 | A crash between setting it aside and marking its blank did the same | A blank is marked whenever such a copy is there | `ReplicaLifeTest.aCrashAfterAnyStepOfARebuild…` |
 
-**Left.** A cluster that runs 5ab525a0 at level 8 is taken for one of 09c368c4, since the two wrote the same bytes and read them differently. So that upgrade must be finished first.
+**Left.** A cluster that runs 5ab525a0 at level 8 is taken for one of 09c368c4, since the two wrote the same bytes and read them differently. So that upgrade must be finished first. `replay_from_an_unfinished_upgrade_refuses_a_date.py` shows an only replica turn red.
+No fix was built. The next thing to try is to let the notes in `refusals/` decide such an entry's replay.

@@ -2,7 +2,7 @@
 
 An index goes on after `accept-data-loss` without its only replica, which returns to forgotten/. It takes another
 write and is deleted, and so are 500 other indices. Its deleted replica is then removed, as after a day. `adopt` must
-doubt what is left, which lacks that write. With `control` no other index is deleted.
+doubt what is left, which lacks that write. With `control` no other index is deleted. It wants six cores.
 """
 
 import glob

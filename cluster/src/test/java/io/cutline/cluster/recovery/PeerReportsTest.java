@@ -2,9 +2,13 @@ package io.cutline.cluster.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutline.cluster.data.Holdings;
+import io.cutline.cluster.data.LogLineage;
+import io.cutline.cluster.data.Remains;
 import io.cutline.metadata.GroupInfo;
 import io.cutline.raft.CommitMark;
 import io.cutline.raft.RaftReplica;
+import io.cutline.raft.recovery.Machine.Position;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -53,6 +57,20 @@ class PeerReportsTest {
         ReplicaReport during = open(true, DURING, 9);
         assertThat(mayOpenBeside(WIPED, during, during)).isFalse();
         assertThat(mayOpenBeside(during, during, WIPED)).isFalse();
+    }
+
+    /** The damaged replica had committed entry 10 of term 1, and has a flaw at 6. Its peer has another term's entries from 7 on. */
+    @Test
+    void expectedToFailALongerLogOfAnotherTermDoesNotContainWhatLiesPastAFlaw() {
+        LogLineage shared = new LogLineage(0, List.of()).then(new Position(1, 5), 100);
+        var status = new RaftReplica.Status(RaftReplica.Role.FOLLOWER, 2, Optional.empty(), BEFORE, 12, 12);
+        var running =
+                new ReplicaReport.Running(status, false, 12, new long[1], false, Optional.of(12L), Optional.empty());
+        var remains = new Remains(shared.then(new Position(2, 7), 200).then(new Position(2, 12), 300), true);
+        var peer = new ReplicaReport(true, Optional.of(running), false, "", Optional.of(remains), false, false);
+        var peers = new PeerReports(MOVING, Map.of("b", peer));
+
+        assertThat(peers.contain(new Holdings(shared, 5, 5)) && peers.reach(10)).isTrue();
     }
 
     @Test
