@@ -218,16 +218,17 @@ class Judge:
             if backup: continue
             if "named" in q: self.hold("N1", -first_told >= q["named"], q["t0"], lack)
             if q["age"] is None: self.hold("Q1", "named" in q, q["t0"], lambda: f"no age_ms, though the cut is not a named one: {lack()}")
-            elif not self.stood_with_vouchers(q["node"], min(-first_told, q.get("named", q.get("began", q["t0"]))), q["t1"]): self.hold("Q1", -first_told >= q["t0"] - q["age"] / 1000 - .002, q["t0"], lack)
+            elif not self.stood_with_vouchers(q["node"], -first_told, q.get("named", q.get("began", q["t0"])), q["t1"]): self.hold("Q1", -first_told >= q["t0"] - q["age"] / 1000 - .002, q["t0"], lack)
             if "txn" not in q and "how" not in q: self.hold("Q4", q["age"] <= 30000, q["t0"], lambda: f"n{q['node']} answered at age_ms {q['age']}")
             if q.get("floor"): self.hold("Q3", covers(q["cut"], q["floor"]["seq_no"]), q["t0"], lambda: f"n{q['node']}: {q['cut']} for min_cut {q['floor']}")
             w = self.by_token.get(q.get("after"))
             if w and not self.during(w["t0"], q["t1"]):
                 self.hold("W10", q["cut"]["log"][w["shard"]] >= w["seq"] and w["t1"] - w["t0"] < 5.5, q["t0"], lambda: f"n{q['node']}'s cut {q['cut']['log']} after {w}")
 
-    def stood_with_vouchers(self, node, t0, t1):
+    def stood_with_vouchers(self, node, missed, t0, t1):
+        """Only for an answer during such a fault, whose losses of time came after the first write that it lacks."""
         faults = [f for f in self.during(t0, t1) if "losses" in f]
-        stood = {n for f in faults for n, began, ended in f["losses"] if began <= t1 and ended >= t0}
+        stood = {n for f in faults for n, began, ended in f["losses"] if began <= t1 and ended >= min(missed, t0)}
         return node in stood and len(stood) >= faults[0]["fewest_vouching"]
 
     def order(self):
