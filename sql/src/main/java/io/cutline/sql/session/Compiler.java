@@ -187,6 +187,11 @@ final class Compiler {
     }
 
     private Planned plan(Shape shape, ClusterState state, CancellationToken watch) {
+        if (shape.tokens().size() > MAX_CACHED_TOKENS) {
+            // Making its key would be much of what a refused statement costs.
+            Compiled compiled = planners.run(() -> planAfresh(shape, state), watch);
+            return new Planned(compiled, shape.values(compiled.parameterTypes()), shape, state.version());
+        }
         // A plan for the aliases and fields of a named cut must not displace that for today's. No zone has an empty
         // name.
         String key = (held.isAtNamedCut() ? "0:" : "")
@@ -215,9 +220,7 @@ final class Compiler {
 
     private Compiled planAndKeep(String key, Shape shape, ClusterState state) {
         Compiled compiled = planAfresh(shape, state);
-        if (!compiled.readsCatalog()
-                && shape.tokens().size() <= MAX_CACHED_TOKENS
-                && key.length() <= MAX_CACHED_KEY_LENGTH) {
+        if (!compiled.readsCatalog() && key.length() <= MAX_CACHED_KEY_LENGTH) {
             int bytes = 2 * key.length()
                     + Math.clamp(compiled.extraBytes(), 0, 1 << 30)
                     + Compiled.BYTES_PER_TOKEN

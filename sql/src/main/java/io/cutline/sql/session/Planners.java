@@ -1,6 +1,7 @@
 package io.cutline.sql.session;
 
 import io.cutline.core.cpu.Effort;
+import io.cutline.core.cpu.Team;
 import io.cutline.exec.admission.Ticket;
 import java.time.Duration;
 import java.util.Optional;
@@ -17,7 +18,7 @@ import java.util.function.Supplier;
  * <p>Each statement first has a short turn. One that needs more starts over on threads that are kept for such, so that it holds
  * up only its like. They do not take turns in the middle of their work, since each would keep its memory meanwhile.
  *
- * <p>A query passes the node's door first. That bounds the queues here, since it narrows while they are long.
+ * <p>A query passes the node's door first. That bounds the queues here, since a team's windows narrow while it has a backlog in them.
  */
 final class Planners {
     private static final long STACK_BYTES = 64L << 20;
@@ -30,8 +31,26 @@ final class Planners {
         }
     }
 
-    private final Executor quick = pool("planner-");
-    private final Executor slow = pool("slow-planner-");
+    private record Pool(Executor threads, PlannerQueue<Runnable> queue) {
+        Pool(String name) {
+            this(threadsNamed(name), new PlannerQueue<>());
+        }
+
+        void execute(Team team, Runnable work) {
+            queue.add(team, work);
+            threads.execute(this::runNext);
+        }
+
+        private void runNext() {
+            PlannerQueue.Turn<Runnable> turn = queue.take();
+            long startNanos = System.nanoTime();
+            turn.work().run();
+            queue.charge(turn.team(), System.nanoTime() - startNanos);
+        }
+    }
+
+    private final Pool quick = new Pool("planner-");
+    private final Pool slow = new Pool("slow-planner-");
 
     /** The work ends when its statement is cancelled. It may be begun twice. */
     <T> T run(Supplier<T> planning, CancellationToken watch) {
@@ -40,16 +59,17 @@ final class Planners {
                 .orElseGet(() -> await(slow, () -> Effort.under(watch::check, planning), place, watch));
     }
 
-    private static <T> T await(Executor pool, Supplier<T> work, Optional<Ticket> place, CancellationToken watch) {
+    private static <T> T await(Pool pool, Supplier<T> work, Optional<Ticket> place, CancellationToken watch) {
         Runnable leaveQueue = () -> place.ifPresent(ticket -> ticket.setWaitsForPlanner(false));
-        place.ifPresent(ticket -> ticket.setWaitsForPlanner(true));
+        Team team = place.map(Ticket::team).orElse(Team.NOBODY);
+        place.ifPresent(ticket -> ticket.setWaitsForPlanner(pool.queue.hasBacklogOf(team)));
         try {
             return watch.await(CompletableFuture.supplyAsync(
                     () -> {
                         leaveQueue.run();
                         return work.get();
                     },
-                    pool));
+                    task -> pool.execute(team, task)));
         } finally {
             leaveQueue.run();
         }
@@ -70,7 +90,7 @@ final class Planners {
         }
     }
 
-    private static Executor pool(String name) {
+    private static Executor threadsNamed(String name) {
         int threads = Math.max(2, Runtime.getRuntime().availableProcessors() / 2);
         ThreadPoolExecutor pool = new ThreadPoolExecutor(
                 threads,
