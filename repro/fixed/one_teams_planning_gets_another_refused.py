@@ -3,6 +3,7 @@
 Promised (docs/operating/resources.md, "Teams"; promise H3): a team within its share goes first, and is not refused for another's load.
 The team `panels` sends 60 small statements a second that are new to the node, and 20 that it has planned before. The team `reports` has
 100 connections, each of which sends wide statements one after another. `control` leaves `reports` out.
+It needs four cores to itself.
 """
 
 import collections
