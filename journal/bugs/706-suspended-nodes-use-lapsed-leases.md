@@ -38,6 +38,7 @@ That fix let everything go on once the voters had been silent for 3 s, or slow, 
 | a login, or the reply of an only replica | Every peer must answer, but for those that are dead, over 5 s away, or silent for 3 s. A silent one still gets 0.2 s each time, since it may be back |
 | the reply of a leader with followers | The same, but peers over a second away are passed over, or 865 would return |
 
+- **Dead voters.** A learner must still answer just after its group's voters are killed, which `ReplicasTest` showed. So where there is no alias or view, a query goes on if every other node has vouched or refuses connections.
 - **Above 16 nodes** leaders now ask the voters too, in shared rounds that are 0.25 ms apart for each node. So the voters get at most 4,000 rounds a second. Only voters count as peers in reach there.
 - **A voter whose clock has begun again** knows nothing of a stop. It counts once the others have vouched for a time after it was first heard, or for a later lease.
 - **Waits no longer add up.** Every node probes the peers that it has not heard twice a second, so a request's sender and its leader find them silent at about the same time.

@@ -328,6 +328,14 @@ public final class SecondClock implements OtherClocks {
         } else if (need.neverFails() && (isRenewed || waitedNanos > need.mostLagNanos + CATCH_UP_PATIENCE.toNanos())) {
             return true;
         }
+        // With no name whose meaning can move, dead voters are not waited for. Every clock that is left must then
+        // vouch.
+        if (need == Need.VOTERS
+                && !voters.hasAliases()
+                && voterClocks.allInReachVouchFor(waiter.beganNanos(), Long.MAX_VALUE, false, now, voters)
+                && voters.others().stream().anyMatch(voterClocks::isDead)) {
+            return true;
+        }
         return (need.neverFails() || isRenewed)
                 && voterClocks.allInReachVouchFor(
                         waiter.beganNanos(), need.mostLagNanos, waitedNanos >= GRACE_NANOS, now, voters);

@@ -206,6 +206,10 @@ final class VoterClocks {
                         || (passesSilent && witness.isSilentAt(nowNanos)));
     }
 
+    boolean isDead(String node) {
+        return witness(node).isDead;
+    }
+
     boolean isOutOfReach(String node, long nowNanos) {
         Witness witness = witness(node);
         return witness.isDead
