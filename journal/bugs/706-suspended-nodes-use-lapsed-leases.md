@@ -41,7 +41,7 @@ That fix let everything go on once the voters had been silent for 3 s, or slow, 
 - **Dead voters.** A learner must still answer just after its group's voters are killed, which `ReplicasTest` showed. So where there is no alias or view, a query goes on if every other node has vouched or refuses connections.
 - **Above 16 nodes** leaders now ask the voters too, in shared rounds that are 0.25 ms apart for each node. So the voters get at most 4,000 rounds a second. Only voters count as peers in reach there.
 - **A voter whose clock has begun again** knows nothing of a stop. It counts once the others have vouched for a time after it was first heard, or for a later lease.
-- **Waits no longer add up.** Every node probes the peers that it has not heard twice a second, so a request's sender and its leader find them silent at about the same time.
+- **Waits no longer add up.** Every node probes the peers that it has not heard twice a second, so a request's sender and its leader find them silent at about the same time. Above 16 nodes it begins once it has needed the voters: at first all did, and 200 simulated nodes took 104 s to form a cluster (`CrowdTest`).
 - **Ages no longer gain an hour when all peers restart.** A clock is named by the machine's boot, and no longer by the process. If all those machines reboot, a named cut's age is `null`.
 - A reply to a call that was out while a loss was found used to be dropped. Beside one peer with a fast clock, no distant voter would then ever have counted. Such a reply now counts, and only errs high.
 

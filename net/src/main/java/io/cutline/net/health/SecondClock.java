@@ -198,7 +198,10 @@ public final class SecondClock implements OtherClocks {
         VoterClocks.Voters voters = voters();
         long now = scheduler.nanoTime();
         Duration gap = voters.isCrowd() ? MEET_IN_A_CROWD_EVERY : MEET_EVERY.dividedBy(2);
-        if (voters.needed() > 0 && (hasNeededVoters || !voters.isCrowd()) && metNanos < now - gap.toNanos()) {
+        // A crowd that is forming looks small at first, and its voters have no time for nodes that need nothing yet.
+        boolean mayNeedThem =
+                hasNeededVoters || (voters.isClusterSmall() && voters.state().isUp(self));
+        if (voters.needed() > 0 && mayNeedThem && metNanos < now - gap.toNanos()) {
             metNanos = now;
             List<String> quiet = voterClocks.silentSince(now - gap.toNanos(), voters.witnesses());
             noteProbes(quiet);
