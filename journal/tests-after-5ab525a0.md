@@ -14,8 +14,14 @@ Models that had written none of the code tested the release for up to an hour ea
 | the fixes of join indices | 900, 901 | both |
 | the summary holder, running sums, first rows and brief joins | | |
 | replicas' digests, new terms, shared entries and half-sent requests | 950 | 950 |
+| a92e6ab4: a record of secured clusters and of an upgrade beside cut links | 1000 to 1002 | |
+| a92e6ab4: all the work on speed, against DuckDB, and the replicas' digests | 1020, 1021 | |
+| a92e6ab4: full disks and small heaps | 1040 to 1043 | |
+| the fixes of leases, cut keys and 412 | 1200 to 1202 | all three |
+| the fixes of terms, backups, overrides, listings and nested pages | 1220 | 1220 |
+| the fixes of the door, of cold replicas and of memory | 1240, 1241 | 1241 |
 
-No record lost an acknowledged write, gave a wrong row or tore a cut. The mends of these finds, and those of 720, 722 to 724, 759, 771 and 775, have mostly met no second test.
+No record lost an acknowledged write, gave a wrong row or tore a cut. The mends of these finds, and those of 720, 722 to 724, 759, 771 and 775, have mostly met no second test. Nor have those of 761, 871, 873, 874, 1000, 1002 and 1200 to 1241.
 
 ## A failure whose cause is not known
 
@@ -26,24 +32,36 @@ It passed on shared cores at 64f8b464, with no pause over 0.5 s. Starved cores (
 
 ## Leads
 
-- A diverged node that restarts forgets that it differed, and may replay the entry that it misread.
-- A summary's holder adds 0.5 s before a query fails on a lost shard, and a join may ask two.
-- One very hot key may deny running sums to a whole join index, since room is kept for the largest slab.
-- On nodes of 1 GB with 3 million orders each, 1d75ccab built and dropped join indices again and again. `Precedence.boundHeap` is suspected.
 - `flood_of_queries_on_fresh_nodes.py` (K48) said `BUG` on four busy cores, at 1d75ccab and later.
-- The rate of a few writers that each wait for their small bulks was not timed after entries came to be shared.
-- A reshape's switch and revert during a backup's preparation may file the other index's tombstones.
-- `adopt --accept-data-loss` probably gives terms again, as a restore does (845).
-- A reshape that changes `format`, `null_value` or `scaling_factor` compares none of that field's values, not even for lost digits.
-- A restore that maps every field last may turn an accepted guess at a date into an error.
 - `{"queries": [...]}` and `_msearch` were not tried for 860.
-- A view whose index is missing goes into every backup, so a whole restore exits with 1.
-- A `REPEATABLE READ` transaction that begins near a switch got 40001 in about 7% of tries.
 - Two bulks got 429 just after a disk had filled (`promise_check.py`, seed 8403). The judge calls that a breach of promise 6.
-- When all of a node's peers restart, its ages gain an hour, those of named cuts too.
-- Waits of 3 s for silent voters may add up across an alias, a login and a leader. 706 was not tried among five to seven nodes under ordinary faults.
-- `DELETE _reshape` after a pause in the joins once dropped a join index that the other edition was sharing. Its rebuild then failed for 90 s with room to spare.
-- After a fault, `ReadWindow` may refuse healthy `_mget`s.
 - A flood now bypasses `WriterShares`. What that costs queries was not measured, and no real flood of writes ran after the mend of 872.
 - Parse and Bind may each get a whole timeout.
 - Sorts that could spill sometimes got 53000 beside other queries.
+- A backup of 20 documents with 1,000 date fields had not ended after 300 s on crowded cores. It may wait for a cut for each field.
+- A view that joins a backed-up index with a deleted one still makes `restore` exit with 1.
+- `LivingMajority` takes any error from a voter, such as a 401, for "no leader".
+- A sort that has `_id` before its last key gets no check of its meaning.
+- `COPY` and then `load` turns `-0.0` into `0.0`, and a first cell that begins with U+FEFF is refused with no option named.
+- A snapshot's restore of 6 MB failed with 491 MB free.
+- A parameter of over 20 million characters gets "malformed JSON".
+- A keyed load got 40001 twice on starved cores, when its first panel's cut left another index out.
+- With one query of 3 s in the recent history, every move of an alias took 7 to 9 s.
+- After all three voters were killed, two that restarted elected no leader until the third returned. 5ab525a0 does the same.
+- On two nodes, a peer with a slow disk may add 5 s to each write of an only replica.
+
+## Changed tests that another has read
+
+| test | change | verdict |
+| --- | --- | --- |
+| `SecondClockTest.aSilentMajority…` | 300 ms for later requests, and not 15 | It follows a documented cost |
+| `promise_judge.py` | Fewer ages are excused | It was looser in one way at first, which is mended |
+| `promise_check.py`'s floods | Also held against the capacity afterwards | Stricter. Its repeat has not run |
+| `EvictedColumnTest` | No longer asks that evicted postings be shared | Weaker. Pins have replaced that, and have a test of their own |
+| `WaitingWriteTest.aWideWrite…` | Its bytes go after 10 s, and not 2 | It follows the fix of 874 |
+| `AdminTest` | Distinct epochs from the era on | It follows the design, but has no upper bound |
+| `reload_by_alias_stops_joins.py` | 95% in every period, and longer periods | Stricter in one way, and more patient in another |
+
+## The fixed cases
+
+Of a92e6ab4's tenth 9, 41 said `ok`. `mixed_bulks_collapse_writes.py` said `BUG` on three crowded cores, and `ok` on four of its own. Tenth 0 was ended after eleven cases, of which six could not be staged at a load of over 400. Tenths 1 to 7 have not run.

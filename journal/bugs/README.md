@@ -95,6 +95,8 @@ Every right is a lease, and every override waits that lease out.
 - [A newcomer ended a deletion for a forgotten node of its name](forgotten-node-during-a-deletion.md)
 - [`accept-metadata-loss` split a cluster whose majority was only cut off (K10)](k10-override-beside-a-majority.md)
 - [Cut-off nodes admitted a deleted user on the word of a group that had gone (K30)](k30-former-groups-vouch.md)
+- 1201: [Without the voters, some requests never got their reply](1201-requests-hang-without-the-voters.md)
+- 1202: [Without the voters, an alias held up its bulk for 24 s](1202-alias-holds-up-a-bulk.md)
 
 ## A request that has failed never takes effect after a later one
 
@@ -132,6 +134,7 @@ Any clock may jump or stop, the monotonic one too.
 - 723: [A jump of two keepers' clocks gave a key two cuts](723-clock-jump-gives-a-key-two-cuts.md)
 - [Two clock faults that cancel can tear a cut (K16)](k16-clock-faults-that-cancel.md)
 - 1000: [Suspended nodes that were most of the voters hid a cut's age](1000-suspended-voters-hide-a-cuts-age.md)
+- 1200: [One voter's slow clock made keyed queries fail](1200-one-slow-clock-fails-keyed-queries.md)
 
 ## A read has one cut, and a name means what it meant then
 
@@ -418,6 +421,8 @@ No statement, flood or cold node may cost other clients their answers.
 - 757: [A request of several queries was refused after some had run](757-requests-refused-halfway.md)
 - 1180: [Writers that wait for each answer also waited for company](1180-waiting-writers-wait-for-company.md)
 - 1181: [`_mget`s were refused after a fault](1181-mgets-refused-after-a-fault.md)
+- 1240: [One team's planning got another team's light queries refused](1240-one-teams-planning-refuses-another.md)
+- 1241: [A hot key gave every pair once a sum passed 2^63](1241-large-sums-gave-every-pair.md)
 
 ## A client costs little, and learns nothing, beyond its rights
 
@@ -553,3 +558,4 @@ What is sent or stored changes only by its tags, and with a wire level.
 - 622: [A stopped reshape forgot that a loss had been accepted](622-a-stopped-reshape-forgot-why.md)
 - 623: [A reshape kept an `ignore_malformed` that it was asked to drop](623-a-reshape-kept-ignore-malformed.md)
 - 759: [In a flood, the benchmark starved its own writer](759-benchmark-starves-its-writer.md)
+- [The floods of `promise_check.py` were held against a cold capacity (J38)](j38-floods-held-against-a-cold-capacity.md)
