@@ -9,7 +9,8 @@ They were written down before any machine was borrowed. Twelve data nodes of 8 c
 
 ## The run
 
-[These](../results/a-quarter.txt) are its raw lines. The load was 300 joins and 10,000 writes a second, which gives a node twice its share of the orders' writes. Each run was made once.
+[These](../results/a-quarter.txt) are its raw lines. The load was 300 joins and 10,000 writes a second, which gives a node twice its share of the orders' writes. Each run was made once. It took 142 core-hours.
+600 answers from around the faults of the first three runs were checked, and all were right. Later answers were not checked.
 
 **Returning nodes.** One node's return stalled nothing on a92e6ab4, so a quarter does not show that case of the whole. A zone's return did.
 
