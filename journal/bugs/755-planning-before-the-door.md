@@ -23,3 +23,5 @@ The planners' bound and refusal are gone. Their queue narrows the windows instea
 
 **The cost.** A statement holds a place while it is planned, and for up to 50 ms more if it is not run. In an overload a Parse can get 53000, and a wrong statement may get that in place of its own error.
 While it waits to be planned it is not listed in `cutline.queries`, and that wait is not in its statistics. `CREATE VIEW` still plans without a ticket.
+
+The fuzzer's stand-in for the engine had asserted that preparing a statement passes no door, so `PastFindsTest` failed. It now has a real `Admission`.

@@ -1,6 +1,7 @@
 package io.cutline.acceptance.fuzz;
 
 import io.cutline.core.ErrorCode;
+import io.cutline.core.cpu.QueueDelay;
 import io.cutline.core.memory.Memory;
 import io.cutline.core.memory.MemoryPool;
 import io.cutline.core.memory.MemoryUse;
@@ -10,6 +11,7 @@ import io.cutline.core.rpc.Transport;
 import io.cutline.exec.Engine;
 import io.cutline.exec.Execution;
 import io.cutline.exec.admission.Admission;
+import io.cutline.exec.admission.ColdStart;
 import io.cutline.metadata.ClusterState;
 import io.cutline.metadata.IndexInfo;
 import io.cutline.metadata.IndexSettings;
@@ -74,6 +76,8 @@ final class SqlTarget implements Target, MetadataView {
 
     private static final class MemoryOnly implements Engine {
         private final MemoryPool pool = MemoryPool.withLimits(Map.of());
+        private final Admission admission =
+                new Admission("node", 1, new ThreadScheduler("admission"), _ -> QueueDelay.NONE, ColdStart.over());
 
         @Override
         public MemoryPool pool() {
@@ -87,7 +91,7 @@ final class SqlTarget implements Target, MetadataView {
 
         @Override
         public Admission admission() {
-            throw new AssertionError("preparing a statement admits no query");
+            return admission;
         }
 
         @Override
