@@ -64,4 +64,5 @@ It passed on shared cores at 64f8b464, with no pause over 0.5 s. Starved cores (
 
 ## The fixed cases
 
-Of a92e6ab4's tenth 9, 41 said `ok`. `mixed_bulks_collapse_writes.py` said `BUG` on three crowded cores, and `ok` on four of its own. Tenth 0 was ended after eleven cases, of which six could not be staged at a load of over 400. Tenths 1 to 7 have not run.
+Of a92e6ab4's tenth 9, 41 said `ok`. `mixed_bulks_collapse_writes.py` said `BUG` on three crowded cores, and `ok` on four of its own. Its tenth 0 was ended after eleven cases, of which six could not be staged at a load of over 400.
+On 3d1f694c and quiet cores, all 47 cases of tenth 0 said `ok`, `flood_stalls_on_flushes.py` among them. So did tenth 9, and `rolling_upgrade.py --seed 4` from both releases. Tenths 1 to 7 have not run.
